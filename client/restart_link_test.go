@@ -19,7 +19,7 @@ func TestALineWithResendsNamesNothingOfARunFromLongAgo(t *testing.T) {
 				u.resends = true
 				u.must(u.run(2, 1))
 				time.Sleep(time.Until(w.Net.Opens(restart)))
-				u.must(u.run(restart, 10))
+				u.must(u.run(restart+1, 10)) // it skips the round in which it starts
 
 				if r := u.results[0]; r.Round != 2 || r.Outcome != want {
 					t.Errorf("after a restart in round %d, the first result is %+v", restart, r)

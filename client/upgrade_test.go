@@ -44,7 +44,7 @@ func TestAnOnionOfVersion5GetsItsReply(t *testing.T) {
 				}
 				return found
 			}
-			time.Sleep(gw.Period)
+			time.Sleep(time.Until(w.Net.Deadline(1).Add(-time.Nanosecond))) // a line skips the round in which it starts
 			u := newUser(t, w, nil)
 			u.datagrams = datagrams
 			u.store.data = append(old, sum[:]...)

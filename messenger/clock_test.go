@@ -210,7 +210,7 @@ func TestReadingBeforeTheClockIsFoundBehindErasesNoMessageEarly(t *testing.T) {
 		time.Sleep(50 * time.Hour)
 		check(bob.MarkRead(m.ids[1]))
 		bob.start()
-		b.rounds(1)
+		b.rounds(2) // a line asks for no keys in the round in which it starts
 	})
 	m.run(func(b fixture, _, bob *user) {
 		time.Sleep(55*time.Hour + 3*time.Minute)

@@ -25,6 +25,7 @@ var (
 	ErrVaultFull    = errors.New("the vault is full; remove a conversation, and try again")
 	ErrVaultBusy    = errors.New("another conversation is still sending; try again when it has finished")
 	ErrVaultStale   = errors.New("the vault has been changed elsewhere since it was opened; open it again")
+	ErrVaultDamaged = errors.New("what this device had stored is damaged, so no passphrase opens it; if you had a conversation, send a new tip and tell the newsroom")
 	ErrVaultNetwork = errors.New("this vault was made for another network, and cannot be used with this one")
 	ErrNotListed    = errors.New("the network does not list this desk, so its answers could not reach you here")
 )
@@ -65,7 +66,7 @@ type Vault struct {
 }
 
 // OpenVault opens the vault in a reader's Handover. It changes nothing if it fails. An unused vault gives
-// ErrPassphrase too, since nothing tells the two apart.
+// ErrPassphrase too, since nothing tells the two apart. A damaged one gives ErrVaultDamaged, whether or not it was used.
 func OpenVault(handover []byte, passphrase string) (*Vault, error) {
 	return unlockVault(handover, []byte(passphrase), false)
 }
@@ -92,6 +93,9 @@ func openVault(handover []byte, secret store.Secret, create bool) (*Vault, error
 	call, err := vault.ParseCall(handover)
 	if err != nil || call.State == nil {
 		return nil, vault.ErrCall
+	}
+	if call.Damaged && !create {
+		return nil, ErrVaultDamaged
 	}
 	state := (*vault.State)(call.State)
 	v := &Vault{

@@ -253,3 +253,34 @@ func (p *phone) removeDuringARead(id string) {
 	}
 	p.until("the read ends", func() bool { return p.reader.Status().Reads > 0 })
 }
+
+func TestADamagedVaultIsNotCalledAWrongPassphrase(t *testing.T) {
+	effort.SkipUnlessFull(t)
+	withPhone(t, func(p *phone) {
+		damage := func(first, second int) {
+			p.kill()
+			p.profile.records["vault.1"][first] ^= 1
+			p.profile.records["vault.2"][second] ^= 1
+			p.visit()
+		}
+		p.unlock(true)
+		p.postTip(p.desk, "a tip")
+		damage(1000, 2000)
+		p.unlock(false)
+		p.untilSaved("a tip (posted)")
+
+		damage(1000, 1000)
+		p.rounds(3)
+		_, err := OpenVault(p.reader.Handover(), string(passphrase))
+		p.want(err, ErrVaultDamaged)
+		damage(1000, 1000) // the fault has passed
+		p.unlock(false)
+		p.untilSaved("a tip (posted)")
+
+		damage(1000, 1000)
+		p.unlock(true)
+		p.postTip(p.desk, "a new tip")
+		p.comeBack()
+		p.untilSaved("a new tip (posted)")
+	})
+}

@@ -1,8 +1,6 @@
 package reader
 
 import (
-	"encoding/binary"
-	"hash/crc32"
 	"sync"
 
 	"github.com/harborline/deaddrop/internal/device/vault"
@@ -16,27 +14,41 @@ type vaultCopies struct {
 	saving turn // held across both writes
 	next   int  // the copy to write first, since the other is whole
 
-	mu     sync.Mutex
-	held   *vault.State // never changed, only replaced
-	stored vault.Version
+	mu      sync.Mutex
+	held    *vault.State // never changed, only replaced
+	stored  vault.Version
+	damaged bool
 }
 
-// load takes a whole copy, or else makes an unused vault.
+// load takes a whole copy, or one that it can mend. Otherwise it holds an unused vault.
 func (v *vaultCopies) load() {
 	var versions [2]vault.Version
 	for i, c := range v.copies {
-		if len(c.data) == vault.Size+crc32.Size && binary.BigEndian.Uint32(c.data[vault.Size:]) == crc32.ChecksumIEEE(c.data[:vault.Size]) {
-			v.held = (*vault.State)(c.data)
+		if s := decodeCopy(c.data); s != nil {
+			v.held = s
 			v.next = 1 - i
-			versions[i] = v.held.Version()
+			versions[i] = s.Version()
 		}
 	}
-
-	if v.held == nil {
-		v.held = vault.Unused()
-	} else if versions[0] == versions[1] {
+	if versions[0] == versions[1] {
 		v.stored = versions[0]
 	}
+
+	first, second := v.copies[0].data, v.copies[1].data
+	if v.held == nil && len(first)+len(second) > 0 {
+		v.held = mend(first, second)
+	}
+	if v.held == nil {
+		v.held = vault.Unused()
+		v.damaged = len(second) > 0 || len(first) >= copySize // anything less is a first write that was cut short
+	}
+}
+
+// isDamaged reports whether the storage has a vault that could not be loaded, and that no new one has replaced.
+func (v *vaultCopies) isDamaged() bool {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return v.damaged
 }
 
 func (v *vaultCopies) state() (held *vault.State, stored vault.Version) {
@@ -53,18 +65,20 @@ func (v *vaultCopies) replace(old vault.Version, s *vault.State) bool {
 		return false
 	}
 	v.held = s
+	v.damaged = false
 	return true
 }
 
 // save writes the held state whether or not it has changed, or the files' dates would show that.
+// It leaves damaged copies as they are, since the fault may pass, or a person may be able to mend them.
 func (v *vaultCopies) save() error {
-	if v.copies[0].storage == nil {
+	if v.copies[0].storage == nil || v.isDamaged() {
 		return nil
 	}
 	defer v.saving.take()()
 
 	held, _ := v.state()
-	data := binary.BigEndian.AppendUint32(held[:], crc32.ChecksumIEEE(held[:]))
+	data := encodeCopy(held)
 	for range v.copies {
 		if err := v.copies[v.next].Save(data); err != nil {
 			return err

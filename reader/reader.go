@@ -4,7 +4,7 @@
 // neither what it sends nor what it stores, as far as anyone without the passphrase can tell.
 //
 // On the wire a Reader is an idle messenger with one line, from the moment that it starts. Only a restart differs:
-// a Reader claims no onion of an earlier run, and does not read an issue of the table twice. It builds at most one
+// a Reader claims no onion of an earlier run, and leaves out its first read if an earlier run has read that issue. It builds at most one
 // onion for a round, whenever it is killed.
 //
 // Readers add nothing to the bound on what the servers learn, which comes from the noise. They make it
@@ -166,13 +166,13 @@ func (r *Reader) runLine(slots quiet.Slots, dial quiet.DialFunc, listen quiet.Li
 	for r.life.Err() == nil {
 		line, err := client.New(cfg)
 		if err != nil && r.records.line.trouble() == nil && r.records.line.forget() {
-			continue // it was damaged, or of another network; a line without a record skips the open round
+			continue // it was damaged, or of another network; a line skips the open round anyway
 		}
 		if err == nil {
 			r.line.Store(line)
 			line.Run(r.life)
 		}
-		sleep.For(r.life, r.net.Period()/4)
+		sleep.For(r.life, quiet.RestartPause(r.net.Period()))
 	}
 }
 

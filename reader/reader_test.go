@@ -3,6 +3,7 @@ package reader_test
 import (
 	"bytes"
 	"context"
+	cryptorand "crypto/rand"
 	"errors"
 	"maps"
 	"math/rand/v2"
@@ -12,6 +13,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/cryptotest"
 	"testing/synctest"
@@ -73,7 +75,9 @@ func (d dialer) DialContext(ctx context.Context, network, address string) (net.C
 
 // start runs a reader until the returned function is called, or the test ends.
 func start(t *testing.T, w *gw.World, storage reader.Storage) (*reader.Reader, func()) {
-	r := nt.Must(reader.New(&reader.Config{Network: w.Net.Text(), Storage: storage, Dialer: dialer{w}}))
+	r := nt.Must(reader.New(&reader.Config{
+		Network: w.Net.Text(), Storage: storage, Dialer: dialer{w}, Rand: tabletest.SameSchedule{Reader: cryptorand.Reader},
+	}))
 	var running sync.WaitGroup
 	running.Go(func() {
 		if err := r.Run(); err != nil {
@@ -199,9 +203,9 @@ func TestTheStorageHoldsNoOnionAndARestartClaimsNone(t *testing.T) {
 		if !maps.EqualFunc(d.records, unused.records, func(a, b []byte) bool { return len(a) == len(b) }) {
 			t.Errorf("the records were %q, and are %q", unused.records, d.records)
 		}
-		start(t, w, d)
-		after(w, 4)
-		wantRounds(t, w, 2, 3, 4)
+		start(t, w, d) // round 3 has just opened
+		after(w, 5)
+		wantRounds(t, w, 2, 4, 5)
 		if slices.ContainsFunc(w.Claims(), func(e gw.Event) bool { return e.Round == 2 }) {
 			t.Error("it claimed an earlier run's onion")
 		}
@@ -331,6 +335,40 @@ func TestAnOfflineReaderWritesItsVaultInEachRound(t *testing.T) {
 			if left := d.clone().records; left["vault.1"] == nil || left["vault.2"] == nil {
 				t.Fatalf("in round %d it wrote only %q", round, slices.Sorted(maps.Keys(left)))
 			}
+		}
+	})
+}
+
+// A hanging disk holds up every write while it has a channel.
+type hanging struct {
+	*disk
+	until atomic.Pointer[chan struct{}]
+}
+
+func (h *hanging) Save(name string, data []byte) error {
+	if until := h.until.Load(); until != nil {
+		<-*until
+	}
+	return h.disk.Save(name, data)
+}
+
+func TestAStorageThatHangsIsReported(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w := gw.New(t, 1)
+		d := &hanging{disk: newDisk()}
+		r, _ := start(t, w, d)
+		after(w, 2)
+		until := make(chan struct{})
+		d.until.Store(&until)
+		after(w, 7)
+		if s := r.Status(); s.Trouble != "storage" || s.State != "left out" {
+			t.Errorf("while it hangs, the status is %+v", s)
+		}
+
+		close(until)
+		after(w, 10)
+		if s := r.Status(); s.Trouble != "" || s.State != "connected" {
+			t.Errorf("afterwards, the status is %+v", s)
 		}
 	})
 }

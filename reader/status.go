@@ -21,6 +21,8 @@ type Status struct {
 	Reads  int64 `json:"reads"`
 	// Crowd is left out until a gateway has told it. Show it to a source before it writes.
 	Crowd client.Crowd `json:"crowd,omitzero"`
+	// VaultDamaged says that both copies of the vault are damaged, whether or not anybody used it. They are kept until a new one is created.
+	VaultDamaged bool `json:"vaultDamaged,omitempty"`
 	// Warning is a sentence for the user about the most serious trouble, if there is any.
 	Warning string `json:"warning,omitempty"`
 	// Trouble names it for a program: "storage", "clock", "expired", "outdated", "offline" or "table".
@@ -38,7 +40,7 @@ func (r *Reader) Status() *Status {
 		Network: r.net.Fingerprint(), Edition: r.net.Edition(),
 		State: string(line.State), Transport: string(line.Transport),
 		Rounds: r.rounds.Load(), Reads: r.reads.Load(), Crowd: line.Crowd,
-		Warning: warning, Trouble: trouble,
+		VaultDamaged: r.records.vault.isDamaged(), Warning: warning, Trouble: trouble,
 	}
 }
 
@@ -50,7 +52,7 @@ func (r *Reader) lineStatus() client.Status {
 }
 
 func (r *Reader) warning(line client.Status) (trouble, sentence string) {
-	if err := r.records.failure(); err != nil {
+	if err := r.records.failure(r.net.Period()); err != nil {
 		return "storage", "The storage is full or failing, so rounds may be missed: " + err.Error() + "."
 	}
 	switch expiry := r.net.CheckExpiry(time.Now()); {

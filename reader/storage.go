@@ -3,8 +3,10 @@ package reader
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"sync"
+	"time"
 
 	"github.com/harborline/deaddrop/client"
 )
@@ -59,11 +61,14 @@ func (all *records) list() []*record {
 	return append([]*record{all.line, all.edition, all.issue}, all.vault.copies[:]...)
 }
 
-// failure returns why some record's latest save failed, or nil.
-func (all *records) failure() error {
+// failure returns why some record's latest write failed, or an error if one has been under way for longer than patience.
+func (all *records) failure(patience time.Duration) error {
 	for _, r := range all.list() {
 		if err := r.trouble(); err != nil {
 			return err
+		}
+		if r.hangs(patience) {
+			return errors.New("a write has not finished")
 		}
 	}
 	return nil
@@ -85,9 +90,10 @@ type record struct {
 	storage Storage // may be nil
 	saving  turn
 
-	mu      sync.Mutex // never held across a write
-	data    []byte
-	failure error // of the latest write
+	mu           sync.Mutex // never held across a write
+	data         []byte
+	failure      error     // of the latest write
+	writingSince time.Time // zero unless one is under way
 }
 
 func newRecord(name string, storage Storage) *record {
@@ -119,12 +125,17 @@ func (r *record) write() error {
 		return nil
 	}
 	defer r.saving.take()()
-	data, _ := r.Load()
-	err := r.storage.Save(r.name, bytes.Clone(data))
+	r.mu.Lock()
+	data := bytes.Clone(r.data)
+	r.writingSince = time.Now()
+	r.mu.Unlock()
+
+	err := r.storage.Save(r.name, data)
 
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.failure = err
+	r.writingSince = time.Time{}
 	return err
 }
 
@@ -133,6 +144,12 @@ func (r *record) trouble() error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return r.failure
+}
+
+func (r *record) hangs(patience time.Duration) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return !r.writingSince.IsZero() && time.Since(r.writingSince) > patience
 }
 
 func (r *record) begins(data []byte) bool {

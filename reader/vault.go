@@ -67,6 +67,7 @@ func (r *Reader) describe(call *vault.Call) *vault.State {
 	held, stored := r.records.vault.state()
 	call.Held = held.Version()
 	call.Stored = stored
+	call.Damaged = r.records.vault.isDamaged()
 	call.Network = r.net.Text()
 	call.Desks = r.cfg.Desks
 	call.Noise = r.net.AnnouncedNoise()

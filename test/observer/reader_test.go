@@ -2,6 +2,7 @@ package observer
 
 import (
 	"context"
+	"fmt"
 	"net"
 	"sync"
 	"testing"
@@ -75,6 +76,32 @@ func testReader(t *testing.T, p path) {
 		sameList(t, "a reader beside an idle messenger", tap.seen(), idle.seen())
 		if s := r.Status(); s.Reads < 2 || s.Rounds < 2*issueRounds {
 			t.Errorf("the reader did not do as planned: %+v", s)
+		}
+	})
+}
+
+// Promise: that holds from the first packet, whenever in a round both start, and although the messenger has run before.
+func TestAReaderStartsLikeAMessengerThatHasRunBefore(t *testing.T) {
+	effort.SkipUnlessFull(t)
+	bubble.Test(t, func(t *testing.T) {
+		w, _ := tabletest.NewWorld(t, issueRounds)
+		b := fixture{w, t, path{datagrams: true}}
+		b.Carry = b.carry
+		dir := t.TempDir()
+		used := b.create(dir, messenger.Options{}).run()
+		b.after(3)
+		used.close()
+
+		for _, into := range []time.Duration{time.Second, gw.Period * 2 / 5, gw.Period * 4 / 5} {
+			round := b.Net.RoundAt(time.Now()) + 30 // so that the messenger claims nothing
+			time.Sleep(time.Until(b.Net.Opens(round).Add(into)))
+			used := b.open(dir).run()
+			tap, r := b.runReader(nil)
+			b.after(round + 2)
+
+			sameList(t, fmt.Sprint("a start ", into, " into a round"), tap.seen(), used.seen())
+			used.close()
+			r.Stop()
 		}
 	})
 }

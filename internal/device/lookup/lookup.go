@@ -93,9 +93,11 @@ type Result struct {
 
 // Hooks connect Run to a messenger.
 type Hooks struct {
-	// Has, if set, reports whether an issue has been read already, as in an earlier run. A read that is due is then left out.
+	// Has, if set, reports whether an earlier run has read an issue. It is asked only about the first read, which is
+	// then left out. All later reads keep to the one schedule, or they would tell programs apart.
 	Has func(issue uint64) bool
-	// Begin, if set, is called before each read that is not a retry. The read waits for it, so its duration must show nothing.
+	// Begin, if set, is called as each read starts that is not a retry. The read connects meanwhile, and
+	// then waits for it before Choose, so its duration must show nothing.
 	Begin  func()
 	Choose Choose
 	// Got takes the result of every attempt, in a goroutine of its own. A result is dropped if Got is several behind.
@@ -119,7 +121,7 @@ func (c *Client) Run(ctx context.Context, hooks Hooks) {
 	})
 
 	var next time.Time
-	for c.awaitTable(ctx) {
+	for first := true; c.awaitTable(ctx); first = false {
 		times := table.TimetableOf(c.cfg.Net)
 		interval := times.ReadInterval()
 		if next.IsZero() {
@@ -130,11 +132,8 @@ func (c *Client) Run(ctx context.Context, hooks Hooks) {
 		}
 		date := c.cfg.Now().Add(time.Until(next)).Round(0) // by the wall clock alone
 
-		if hooks.Has == nil || !hooks.Has(times.IssueAt(c.cfg.Now())) {
-			if hooks.Begin != nil {
-				hooks.Begin()
-			}
-			c.persist(ctx, hooks.Choose, next, results)
+		if !first || hooks.Has == nil || !hooks.Has(times.IssueAt(c.cfg.Now())) {
+			c.persist(ctx, hooks, next, results)
 		}
 		if c.oversleeps(ctx, next, date) {
 			next = time.Time{} // as at a start
@@ -176,11 +175,17 @@ func (c *Client) awaitTable(ctx context.Context) bool {
 }
 
 // persist makes one read, with the retries that can start before the next is due.
-func (c *Client) persist(ctx context.Context, choose Choose, next time.Time, results chan<- Result) {
+func (c *Client) persist(ctx context.Context, hooks Hooks, next time.Time, results chan<- Result) {
+	var beginning sync.WaitGroup
+	defer beginning.Wait()
+	if hooks.Begin != nil {
+		beginning.Go(hooks.Begin)
+	}
+
 	var used servers
 	for attempt := 0; ; attempt++ {
 		began := time.Now()
-		r := c.read(ctx, choose, &used)
+		r := c.read(ctx, hooks.Choose, beginning.Wait, &used)
 		if ctx.Err() != nil {
 			return
 		}

@@ -400,7 +400,7 @@ func TestAClientReadsAsSoonAsAnEditionAddsTheTable(t *testing.T) {
 			nt.Tables(2, 4)(&edition)
 			nt.Must(n.Adopt(nt.Must(nt.Sign(edition, f).Marshal())))
 		}()
-		New(Config{Net: n}).Run(ctx, Hooks{Begin: stop})
+		New(Config{Net: n, Dial: refuse}).Run(ctx, Hooks{Begin: stop, Got: func(Result) {}})
 		if round := n.RoundAt(time.Now()); round != 20 {
 			t.Errorf("it began in round %d", round)
 		}

@@ -20,11 +20,11 @@ type servers [table.Servers]netconf.ID
 
 // Read makes one attempt now. A messenger must use only Run, or its reads would show what it expects.
 func (c *Client) Read(ctx context.Context, choose Choose) Result {
-	return c.read(ctx, choose, new(servers))
+	return c.read(ctx, choose, func() {}, new(servers))
 }
 
 // read makes one attempt. It tries the used servers last, and replaces them with those that it reaches.
-func (c *Client) read(ctx context.Context, choose Choose, used *servers) Result {
+func (c *Client) read(ctx context.Context, choose Choose, awaitBegin func(), used *servers) Result {
 	times := table.TimetableOf(c.cfg.Net)
 	a := attempt{Client: c, issue: times.IssueAt(c.cfg.Now())}
 	connected, hangUp := context.WithTimeout(ctx, times.ReadTimeout())
@@ -37,6 +37,7 @@ func (c *Client) read(ctx context.Context, choose Choose, used *servers) Result 
 	if err != nil {
 		return Result{Err: err}
 	}
+	awaitBegin()
 	if len(heads) == 0 {
 		return Result{Issue: a.issue}
 	}

@@ -18,6 +18,7 @@ type Call struct {
 	// Held is the newest State that the reader has, and Stored the newest that would survive a power cut.
 	Held, Stored Version
 	State        []byte `json:",omitzero"` // the one that is held; only in a handover
+	Damaged      bool   `json:",omitzero"` // the stored one could not be loaded, so an unused one is held
 
 	Network    []byte // the newest configuration
 	Desks      string // as in reader.Config
