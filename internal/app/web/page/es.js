@@ -578,6 +578,7 @@ export default {
     "the vault is full; remove a conversation, and try again": "la caja fuerte está llena; elimine una conversación e inténtelo de nuevo",
     "another conversation is still sending; try again when it has finished": "otra conversación aún está enviando; inténtelo de nuevo cuando haya terminado",
     "the vault has been changed elsewhere since it was opened; open it again": "la caja fuerte se ha modificado en otro lugar desde que se abrió; ábrala de nuevo",
+    "what this device had stored is damaged, so no passphrase opens it; if you had a conversation, send a new tip and tell the newsroom": "lo que este dispositivo tenía guardado está dañado, así que ninguna frase de contraseña lo abre; si tenía una conversación, envíe una pista nueva y avise a la redacción",
     "this vault was made for another network, and cannot be used with this one": "esta caja fuerte se creó para otra red, y no se puede usar con esta",
     "the network does not list this desk, so its answers could not reach you here": "la red no incluye esta mesa en su lista, así que sus respuestas no podrían llegarle aquí",
     "this card is of another desk than the one that you wrote to": "esta tarjeta es de una mesa distinta de aquella a la que escribió",
