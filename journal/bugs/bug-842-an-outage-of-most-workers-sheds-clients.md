@@ -1,6 +1,6 @@
 # Bug 842: An outage of most of another position's workers shed clients
 
-**Fixed.**
+**Open in part.**
 
 **Found by** an independent tester, a model.
 
@@ -13,3 +13,5 @@
 **Tests.** `replica.TestAnOutageShedsNobody` has two more cases, which fail without the fix. `TestAnOverloadIsNotTakenForAnOutage` has one at the limit.
 
 **Cost.** A position that is so overloaded that two thirds of its workers answer no ping for 5 s now counts as down, and its aborts shed nobody.
+
+**What is left.** If only the workers' links between two positions are cut, every check passes and clients are shed. To the replicas that looks like [a narrow link there](bug-401-narrow-links-that-shed-nobody.md), which should shed. No fix has been tried. `replica.TestBugACutBetweenTwoPositionsWorkersShedsNobody` is an expected failure.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/harborline/deaddrop/internal/host/durable"
 	"github.com/harborline/deaddrop/internal/lab/bubble"
+	"github.com/harborline/deaddrop/internal/lab/knownbug"
 	"github.com/harborline/deaddrop/internal/protocol/mix"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
@@ -175,6 +176,17 @@ func TestAnOutageShedsNobody(t *testing.T) {
 				t.Errorf("%s, with %d uploads: the share fell to %.2f", name, uploads, share)
 			}
 		}
+	}
+}
+
+// Only the workers' port is closed, so every replica's check passes.
+func TestBugACutBetweenTwoPositionsWorkersShedsNobody(t *testing.T) {
+	if knownbug.Fails(t, "the share fell to") {
+		return
+	}
+	tr := trouble{silent: func(from, to netconf.ID) bool { return cut(2, 3)(from, to) && to.Role == netconf.Worker }}
+	if share := tr.lowestShare(t, heavyUploads); share < 1 {
+		t.Errorf("the share fell to %.2f", share)
 	}
 }
 
