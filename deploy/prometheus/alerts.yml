@@ -21,6 +21,11 @@ groups:
         expr: >-
           count by (position) (deaddrop_majority{position="1",role="replica"} == 1)
           unless count by (position) (deaddrop_majority{role="gateway"} == 1 unless deaddrop_out_of_service == 1 unless deaddrop_cut_off == 1)
+          or (
+            sum by (position) (deaddrop_uploads) == 0
+            and sum by (position) (max_over_time(deaddrop_uploads[1d])) >= 100
+            and max by (position) (deaddrop_open_round) - max by (position) (deaddrop_last_good_round) <= 2
+          )
         for: 2m
         labels: {severity: page}
         annotations:

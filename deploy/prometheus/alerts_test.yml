@@ -378,6 +378,24 @@ tests:
           - exp_labels: {position: "1", severity: "page"}
             exp_annotations: {summary: "No gateway in service works, so no client gets into a round.", runbook: "docs/alerts.md#deaddropnogateway"}
 
+  - name: "DeaddropNoGateway: rounds commit, and a network that had clients takes no upload"
+    interval: 30s
+    input_series:
+      - {series: 'deaddrop_majority{node="replica0.p1",role="replica",position="1"}', values: 1+0x60}
+      - {series: 'deaddrop_majority{node="gateway0.p1",role="gateway",position="1"}', values: 1+0x60}
+      - {series: 'deaddrop_open_round{node="replica0.p1",role="replica",position="1"}', values: 102+1x60}
+      - {series: 'deaddrop_last_good_round{node="replica0.p1",role="replica",position="1"}', values: 100+1x44 144+0x15}
+      - {series: 'deaddrop_uploads{node="gateway0.p1",role="gateway",position="1"}', values: 0 5 0+0x17 500+0x9 0+0x30}
+    alert_rule_test:
+      - {alertname: DeaddropNoGateway, eval_time: 9m}
+      - {alertname: DeaddropNoGateway, eval_time: 14m}
+      - alertname: DeaddropNoGateway
+        eval_time: 19m
+        exp_alerts:
+          - exp_labels: {position: "1", severity: "page"}
+            exp_annotations: {summary: "No gateway in service works, so no client gets into a round.", runbook: "docs/alerts.md#deaddropnogateway"}
+      - {alertname: DeaddropNoGateway, eval_time: 29m} # a stall has its own alert
+
   - name: "DeaddropTableDown: one server that serves is enough"
     interval: 30s
     input_series:

@@ -36,6 +36,7 @@ func startMonitoring(ctx context.Context, cfg *config.Node, log *slog.Logger, ba
 		r.Expires = health.Expiry(chain)
 		reportFiles(r, cfg)
 		reportSigningKey(r, cfg)
+		reportWebSocket(r, cfg)
 		if free, ok := durable.Free(cfg.Data); ok {
 			reportDisk(r, cfg, free)
 		}
@@ -64,6 +65,12 @@ func reportSigningKey(r *health.Report, cfg *config.Node) {
 	if cfg.ID.Role == netconf.Replica && cfg.SigningKeyFor(key) == nil {
 		r.LacksKey = true
 		r.Waiting = "the newest edition's signing key; copy signing.pem to it"
+	}
+}
+
+func reportWebSocket(r *health.Report, cfg *config.Node) {
+	if listed, _ := cfg.Net.Node(cfg.ID); listed.WebSocket != "" && cfg.WebSocket == nil {
+		r.Waiting = "the WebSocket port that the edition lists; add [websocket] to its file, and restart it"
 	}
 }
 

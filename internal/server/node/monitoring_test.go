@@ -1,6 +1,7 @@
 package node
 
 import (
+	"fmt"
 	"net"
 	"path/filepath"
 	"slices"
@@ -50,6 +51,25 @@ func TestAReplicaWithoutTheNewestSigningKeyIsNotReady(t *testing.T) {
 		reportSigningKey(&r, &config.Node{Net: n, ID: netconf.ID{Position: position, Role: netconf.Replica}, Signing: founders.SigningKeys[:1]})
 		if lacks := position == 2; r.LacksKey != lacks || (r.Waiting != "") != lacks {
 			t.Errorf("with position 1's key, a replica of position %d reports %+v", position, r)
+		}
+	}
+}
+
+func TestAGatewayWithoutItsListedWebSocketIsNotReady(t *testing.T) {
+	for _, listed := range []bool{false, true} {
+		n, _ := nt.Found(func(d *netconf.Configuration) {
+			for i := range d.Positions[0].Gateways {
+				if listed {
+					d.Positions[0].Gateways[i].WebSocket = fmt.Sprintf("wss://gateway%d.example.org", i)
+				}
+			}
+		})
+		for _, port := range []*config.WebSocket{nil, {Listen: ":8443"}} {
+			var r health.Report
+			reportWebSocket(&r, &config.Node{Net: n, ID: netconf.ID{Position: 1, Role: netconf.Gateway}, File: config.File{WebSocket: port}})
+			if (r.Waiting != "") != (listed && port == nil) {
+				t.Errorf("with a listed port %v and the settings %v, it waits for %q", listed, port, r.Waiting)
+			}
 		}
 	}
 }
