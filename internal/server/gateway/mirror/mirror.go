@@ -361,7 +361,7 @@ func (m *Mirror) canProceed(round uint64, b missingBoard) bool {
 		return false
 	default:
 		end, _ := m.cfg.Rounds.Followed(round)
-		return end.Status != 0 || m.cfg.Commits().Covers(round)
+		return end.Status != 0 || (m.cfg.Commits().Covers(round) && !m.isFinal(round))
 	}
 }
 
