@@ -22,6 +22,8 @@ The page shows the network's count only when it is small, since the source's cro
 
 **Tests.** `site.TestNodesLearnNeitherTheSiteNorAnEarlierVisit`, whose check of cookies is an expected failure in Firefox, `TestTheReaderConnectsIfTheFrameMayHaveNoWorker` and `TestTheNetworksCountIsNotShownAsASitesCrowd`.
 
+`TestLongASourceLooksLikeAReader` ran twice in Chromium with the frame and the drafts. The first run shared its four cores with other tests, and failed: the source made two more requests of 135 bytes than the reader, in one of the two visits. The cause was not traced. The second had the cores to itself, and passed, with a source's uploads moved by under 0.5 ms at the median.
+
 **Cost.** One more Worker, and one more copy of each message. A host that sends a policy of its own must allow the frame's script, by the hash in `index.html`.
 
 **Left.** Nodes still see a browser's name and languages. A cookie links the connections of one visit, which position 1 can do by its tickets anyway. Whoever watches a visitor's link sees which site it loaded.
