@@ -14,4 +14,4 @@
 
 **Cost.** A test network whose load has ended raises the alert for a day.
 
-**What is left.** `/readyz` still answers 200 on such a node, and no alert fires for closed table servers or for a smaller network. No node dials those ports, as none dials from another position. Those should be fixed together, and no fix has been tried. There is no expected failure yet.
+**What is left.** `/readyz` still answers 200 on such a node, and no alert fires for closed table servers or for a smaller network, such as the tester's. No node dials those ports, as none dials from another position. Those should be fixed together, and no fix has been tried. There is no expected failure yet.
