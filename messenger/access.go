@@ -1,13 +1,16 @@
 package messenger
 
 // This file alone decides which contacts a caller can reach. Every call that takes an ID goes through find,
-// and every list that a caller gets through visible.
+// and every list that a caller gets through visible. Both ask sight. Heirs.go carries a conversation's readers over to
+// whatever comes later from its source.
 
 import (
 	"cmp"
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
+	"sync"
 
 	"github.com/harborline/deaddrop/internal/device/contact"
 )
@@ -43,6 +46,37 @@ func (m *Messenger) hasAccess() bool {
 	return m.journalist == "" || m.newsroom.Named(m.journalist) != ""
 }
 
+// sight returns the test of whether the caller may see a contact.
+//
+// A tip that is still arriving may turn out to continue any source's conversation. So unless someone has said who is to
+// have it, only those see it who may read every source.
+func (m *Messenger) sight() func(*contact.Snapshot) bool {
+	hasAccess := m.hasAccess()
+	readsAll := sync.OnceValue(m.readsEverySource)
+	return func(s *contact.Snapshot) bool {
+		switch {
+		case !hasAccess || !s.ReadableBy(m.journalist):
+			return false
+		case m.journalist == "" || s.Restricted || strings.EqualFold(s.Assignee, m.journalist):
+			return true
+		}
+		return !s.AwaitsTip() || s.Continues != "" || readsAll()
+	}
+}
+
+func (m *Messenger) readsEverySource() bool {
+	for _, c := range m.all() {
+		if s := c.Now(); (s.Note != nil || s.Accepted) && !s.ReadableBy(m.journalist) {
+			return false
+		}
+	}
+	return !slices.ContainsFunc(m.formerSources(), func(f formerSource) bool { return !includes(f.Readers, m.journalist) })
+}
+
+func includes(names []string, name string) bool {
+	return slices.ContainsFunc(names, func(other string) bool { return strings.EqualFold(other, name) })
+}
+
 func (m *Messenger) find(id ID) (*contact.Contact, error) {
 	m.mu.Lock()
 	c := m.contacts[id]
@@ -50,75 +84,91 @@ func (m *Messenger) find(id ID) (*contact.Contact, error) {
 	switch {
 	case m.life.Err() != nil:
 		return nil, ErrClosed
-	case c == nil || !m.hasAccess() || !c.Now().ReadableBy(m.journalist):
+	case c == nil || !m.sight()(c.Now()):
 		return nil, ErrNoContact
 	}
 	return c, nil
 }
 
 func (m *Messenger) visible() []*contact.Contact {
-	if !m.hasAccess() {
-		return nil
-	}
-	return slices.DeleteFunc(m.all(), func(c *contact.Contact) bool { return !c.Now().ReadableBy(m.journalist) })
+	sees := m.sight()
+	return slices.DeleteFunc(m.all(), func(c *contact.Contact) bool { return !sees(c.Now()) })
 }
 
 // SetReaders lets only these journalists, and the desk's owner, see a conversation or a request. With no
-// names, every journalist can. A name stays on the list while its access is revoked. A request that claims to continue
-// the conversation gets the same readers, unless it has been given others.
+// names, every journalist can. A name can stay on the list while its access is revoked. A request that claims to continue
+// the conversation gets the same readers, unless it has been given others or is in the care of the caller's colleague.
+// The readers outlast a removal, in case the source knocks again or reconnects.
 //
 // This keeps journalists' views apart. It is no protection against someone who has the store's passphrase.
 func (m *Messenger) SetReaders(id ID, journalists []string) error {
-	var readers []string
-	for _, name := range journalists {
-		if name = m.newsroom.Named(name); name == "" {
-			return ErrNoJournalist
-		}
-		readers = append(readers, name)
-	}
-	slices.Sort(readers)
-	if readers = slices.Compact(readers); len(readers) > MaxReaders {
-		return errTooManyReaders
-	}
-
-	restrict := func(s *contact.Snapshot) error {
-		s.Restricted = len(readers) > 0
-		s.Readers = readers
-		if !s.ReadableBy(m.journalist) {
-			return errNotAReader
-		}
-		return nil
-	}
-	c, err := m.findOwn(id)
-	if err != nil {
-		return err
-	}
-	// The requests go first, so that a call that fails can be repeated.
-	for _, other := range m.all() {
-		if s := other.Now(); s.Note != nil && s.Continues == id && s.FollowsReadersOf(c.Now()) {
-			if err := m.urgently(other, func() error { return m.edit(other.ID(), restrict) }); err != nil {
-				return err
-			}
-		}
-	}
-	choose := func(s *contact.Snapshot) error {
-		s.OwnReaders = len(readers) > 0
-		return restrict(s)
-	}
-	return m.do(func() error {
-		if err := m.urgently(c, func() error { return m.editOwn(id, choose) }); err != nil {
+	return m.doExclusive(func() error {
+		c, err := m.findOwn(id)
+		if err != nil {
 			return err
 		}
-		if len(readers) > 0 {
-			m.logAction(ChoseReaders)
-		} else {
+		before := c.Now()
+		readers, err := m.checkReaders(journalists, before.Readers)
+		if err != nil {
+			return err
+		}
+
+		// The heirs go first, so that a call that fails can be repeated.
+		defer m.writer.Begin()()
+		if err := m.passOnReaders(id, before, readers); err != nil {
+			return err
+		}
+		err = m.saveAccess(c, func(s *contact.Snapshot) error {
+			if m.isColleagues(s) {
+				return ErrColleagues
+			}
+			setReaders(s, readers)
+			s.OwnReaders = s.Restricted
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+
+		if len(readers) == 0 && before.Restricted {
 			m.logAction(LiftedRestriction)
+		} else if !slices.Equal(readers, before.Readers) {
+			m.logAction(ChoseReaders)
 		}
 		return nil
 	})
 }
 
-// urgently runs a call that saves a contact's readers. That must work in a full store, although a request may have no record yet.
-func (m *Messenger) urgently(c *contact.Contact, save func() error) error {
-	return m.store.Urgently(contact.RecordName(c.ID()), save)
+func setReaders(s *contact.Snapshot, readers []string) {
+	s.Restricted = len(readers) > 0
+	s.Readers = readers
+}
+
+// checkReaders returns a choice of readers as it is stored. Each must have access, or be a reader already.
+func (m *Messenger) checkReaders(chosen, present []string) (readers []string, err error) {
+	for _, name := range chosen {
+		stored := m.newsroom.Named(name)
+		if i := slices.IndexFunc(present, func(reader string) bool { return strings.EqualFold(reader, name) }); i >= 0 {
+			stored = cmp.Or(stored, present[i])
+		}
+		if stored == "" {
+			return nil, ErrNoJournalist
+		}
+		readers = append(readers, stored)
+	}
+
+	slices.Sort(readers)
+	readers = slices.Compact(readers)
+	if len(readers) > MaxReaders {
+		return nil, errTooManyReaders
+	}
+	if m.journalist != "" && len(readers) > 0 && !includes(readers, m.journalist) {
+		return nil, errNotAReader
+	}
+	return readers, nil
+}
+
+// saveAccess changes who has a contact. That must work in a full store, although a request may have no record yet.
+func (m *Messenger) saveAccess(c *contact.Contact, change func(*contact.Snapshot) error) error {
+	return m.store.Urgently(contact.RecordName(c.ID()), func() error { return c.Update(change) })
 }

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborline/deaddrop/internal/device/contact"
 	"github.com/harborline/deaddrop/internal/protocol/convo"
 )
 
@@ -25,6 +26,12 @@ func TestARestrictedConversationDoesNotExistForOthers(t *testing.T) {
 	withFixtureOver(t, false, func(b fixture) {
 		desk, ids := b.newsroomWithRequests(3)
 		id, request := ids[0], ids[1]
+		for _, id := range ids { // a tip that is still arriving could be a restricted source's
+			check(desk.edit(id, func(s *contact.Snapshot) error {
+				s.Tip.State = TipIncomplete
+				return nil
+			}))
+		}
 		check(desk.Accept(id, "Source"))
 		must(desk.As("Ana").Send(id, "the ledger"))
 		must(desk.As("Ana").SendFile(id, photo("ledger.jpg", 10)))

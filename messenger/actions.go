@@ -153,6 +153,7 @@ func (m *Messenger) add(name, otherwise string, s contact.Snapshot, desk *convo.
 			return errContactLimit
 		}
 		s.Name = name
+		s.Assignee = m.journalist
 		s.Added = m.clock.Now()
 		s.Talk = t
 		s.InQueue = desk != nil
@@ -202,7 +203,7 @@ func (m *Messenger) Rename(id ID, name string) error {
 
 // SetVerified records whether the user has compared safety numbers.
 func (m *Messenger) SetVerified(id ID, verified bool) error {
-	return m.edit(id, func(s *contact.Snapshot) error {
+	return m.editOwn(id, func(s *contact.Snapshot) error {
 		s.Verified = verified
 		if verified && s.State() != Active {
 			return errors.New("there is no safety number until you have met")
@@ -250,11 +251,12 @@ func (m *Messenger) remove(ids ...ID) (err error) {
 			return err
 		}
 	}
-	if err := m.saveInheritedReaders(ids); err != nil {
+	if err := m.bequeath(gone); err != nil {
 		return err
 	}
-	m.rememberClaims(gone)
-	err = m.configure(func(s *settings) {
+	restrictions := m.restrictionsAfter(gone)
+	commit := func(s *settings) {
+		s.Restrictions = restrictions
 		oldest := slices.SortedFunc(maps.Keys(s.Removed), func(a, b ID) int { return s.Removed[a].Compare(s.Removed[b]) })
 		for _, id := range oldest[:max(0, len(oldest)+len(ids)-maxRemoved)] {
 			delete(s.Removed, id)
@@ -263,8 +265,8 @@ func (m *Messenger) remove(ids ...ID) (err error) {
 			s.Removed[c.ID()] = m.removalTime(c.Now())
 			s.RemovedKnocks += c.Now().Knocks
 		}
-	})
-	if err != nil {
+	}
+	if err := m.store.Urgently(settingsRecord, func() error { return m.configure(commit) }); err != nil {
 		for _, c := range gone {
 			c.BeforeNextSave(func() error { return m.writer.Undo(settingsRecord) })
 		}
@@ -282,36 +284,6 @@ func (m *Messenger) remove(ids ...ID) (err error) {
 		err = cmp.Or(c.Erase(), err)
 	}
 	return cmp.Or(m.pruneKnocks(), err)
-}
-
-// saveInheritedReaders saves the contacts that have their restriction only from one that is about to be removed.
-func (m *Messenger) saveInheritedReaders(removed []ID) (err error) {
-	for _, c := range m.all() {
-		if s := c.Now(); s.Unsaved && s.Restricted && slices.Contains(removed, s.Continues) && !slices.Contains(removed, c.ID()) {
-			save := func() error { return c.Update(func(*contact.Snapshot) error { return nil }) }
-			err = cmp.Or(err, m.urgently(c, save))
-		}
-	}
-	return err
-}
-
-// maxDeclinedClaims is how many declined requests a conversation remembers.
-const maxDeclinedClaims = 8
-
-// rememberClaims notes which conversations some requests claim to continue, in case they knock again. If that
-// cannot be saved, they are declined all the same, because that is how the user frees room in a full store.
-func (m *Messenger) rememberClaims(declined []*contact.Contact) {
-	for _, c := range declined {
-		request := c.Now()
-		old := inbox{m}.Contact(string(request.Continues))
-		if request.Note == nil || old == nil || slices.Contains(old.Now().Declined, m.knocker(*request.Note)) {
-			continue
-		}
-		old.Update(func(s *contact.Snapshot) error {
-			s.Declined = append([]ID{m.knocker(*request.Note)}, s.Declined[:min(len(s.Declined), maxDeclinedClaims-1)]...)
-			return nil
-		})
-	}
 }
 
 // removalTime is what the store records about the removal of a contact. That is normally rounded up to

@@ -79,23 +79,17 @@ func (in inbox) Standing(id string) (st desk.Standing) {
 	return st
 }
 
+func (in inbox) Restriction(name convo.ID) *contact.Restriction { return in.m.formerRestriction(name) }
+
 func (in inbox) AddRequest(k desk.Knock) {
-	knocker := in.m.knocker(k.Note)
-	for _, c := range in.m.all() {
-		if slices.Contains(c.Now().Declined, knocker) {
-			k.Continues = string(c.ID())
-		}
-	}
-	in.m.register(contact.NewRequest(&in.m.env, ID(k.ID), k.Note, k.Posted, k.Paid, tipOfKnock(k), in.contentOf(k)))
+	content := in.m.recall(contentOf(k), k.Note, k.Name)
+	in.m.register(contact.NewRequest(&in.m.env, ID(k.ID), k.Note, k.Posted, k.Paid, tipOfKnock(k), content))
 	in.m.notify()
 }
 
-// knocker is the same for every knock with one note, unlike the IDs of their requests.
-func (m *Messenger) knocker(note convo.Note) ID { return m.localID(convo.ID(note[:])) }
-
 func (in inbox) ShowTip(k desk.Knock) bool {
 	c := in.Contact(k.ID)
-	return c == nil || c.ShowTip(tipOfKnock(k), in.contentOf(k))
+	return c == nil || c.ShowTip(tipOfKnock(k), contentOf(k))
 }
 
 var tipStates = map[knocklog.Kind]TipState{
@@ -106,12 +100,8 @@ func tipOfKnock(k desk.Knock) contact.Tip {
 	return contact.Tip{State: tipStates[k.Kind], Pieces: k.Pieces, Total: k.Total}
 }
 
-func (in inbox) contentOf(k desk.Knock) contact.TipContent {
-	content := contact.TipContent{Text: k.Content.Text, Secret: k.Content.Secret, Continues: ID(k.Continues)}
-	if old := in.Contact(k.Continues); old != nil {
-		content.Earlier = old.Now()
-	}
-	return content
+func contentOf(k desk.Knock) contact.TipContent {
+	return contact.TipContent{Text: k.Content.Text, Secret: k.Content.Secret, Continues: k.Continues, Earlier: k.Earlier}
 }
 
 // pruneKnocks erases what an action of the user has made unnecessary in a desk's log, and gives away any row that it has freed.
@@ -146,7 +136,7 @@ func (m *Messenger) Card() (string, error) {
 }
 
 // Accept turns a request into a contact, on a free line or else parked. An empty
-// name keeps the request's.
+// name keeps the request's. It stays in the care of whoever had it, or else is assigned to the journalist who accepts it.
 func (m *Messenger) Accept(id ID, name string) error { return m.accept(id, name, true) }
 
 // AcceptParked is like Accept, but takes no line. A listed desk still answers the source, and hears its posts.
@@ -174,6 +164,9 @@ func (m *Messenger) accept(id ID, name string, wantsLine bool) error {
 			if s.Note == nil {
 				return errNotRequest
 			}
+			if err := m.take(s); err != nil {
+				return err
+			}
 			s.Name, err = cleanName(name, s.Name)
 			if err == nil {
 				err = s.Accept(keys)
@@ -190,7 +183,7 @@ func (m *Messenger) accept(id ID, name string, wantsLine bool) error {
 	})
 }
 
-// Decline erases a request. The source is told nothing. If it knocks again, that is a new request.
+// Decline erases a request. The source is told nothing. If it knocks again, that is a new request, with the same readers.
 func (m *Messenger) Decline(id ID) error { return m.DeclineMany(id) }
 
 // DeclineMany is Decline for several requests. If any of them is not a request, it declines none.

@@ -102,9 +102,10 @@ func (m *Messenger) withdrawInvitations() (err error) {
 func (m *Messenger) Authenticate(token string) (string, error) { return m.newsroom.Authenticate(token) }
 
 // Assign makes a journalist responsible for a conversation, or nobody if the name is empty.
-// SetReaders decides who can read and answer it, and nobody else counts as responsible.
+// SetReaders decides who can read and answer it, and nobody else counts as responsible. A journalist is assigned
+// whatever they accept, invite or join.
 //
-// From then on, other journalists get ErrColleagues if they accept, decline, remove, reassign, restrict, rename or park
+// From then on, other journalists get ErrColleagues if they accept, decline, remove, reassign, restrict, rename, verify or park
 // it, set its lifetime, dismiss its notice, refuse its file, delete a message, or cancel a message or delete a note that is not their own.
 // What they look at stays unread, and they are shown no disappearing message before its lifetime has started.
 func (m *Messenger) Assign(id ID, journalist string) error {

@@ -9,7 +9,6 @@ import (
 
 	gw "github.com/harborline/deaddrop/internal/device/session/gatewaytest"
 	"github.com/harborline/deaddrop/internal/lab/effort"
-	"github.com/harborline/deaddrop/internal/lab/knownbug"
 )
 
 func TestARevokedJournalistsInvitationEnds(t *testing.T) {
@@ -70,12 +69,9 @@ func TestARestrictionFollowsASourceThatReconnects(t *testing.T) {
 	})
 }
 
-// The rest of the tip may never come.
-func TestBugARestrictionFollowsFromTheKnockOn(t *testing.T) {
+// The rest of the tip may never come. Until it does, the desk cannot tell the two requests apart.
+func TestARestrictionFollowsFromTheKnockOn(t *testing.T) {
 	effort.SkipUnlessFull(t)
-	if knownbug.Fails(t, "and the other 2") {
-		return
-	}
 	withTable(t, "", func(b *tableFixture) {
 		must(b.desk.AddJournalist("Ana"))
 		must(b.desk.AddJournalist("Bo"))
@@ -87,10 +83,16 @@ func TestBugARestrictionFollowsFromTheKnockOn(t *testing.T) {
 		check(b.source.Close())
 
 		for range 2 {
-			if ana, bo := b.desk.As("Ana").Contacts(), b.desk.As("Bo").Contacts(); len(ana) != 3 || len(bo) != 1 || bo[0].Continues != "" {
+			if ana, bo := b.desk.As("Ana").Contacts(), b.desk.As("Bo").Contacts(); len(ana) != 3 || len(bo) != 0 {
 				b.Errorf("the reader sees %d conversations, and the other %d", len(ana), len(bo))
 			}
 			b.desk.reopen()
+		}
+
+		b.desk.start()
+		b.until("the other journalist has the other tip", func() bool { return len(b.desk.As("Bo").Search("another source", 0)) == 1 })
+		if bo := b.desk.As("Bo").Contacts(); len(bo) != 1 {
+			b.Errorf("the other journalist sees %+v", bo)
 		}
 	})
 }
@@ -131,7 +133,8 @@ func TestAColleagueCannotTakeARestrictedSourceThatReconnects(t *testing.T) {
 		check(b.desk.SetReaders(b.toSource, []string{"Ana"}))
 		must(b.source.Reconnect(b.toDesk, must(b.desk.Card())))
 		b.until("the knock arrives", func() bool { return len(b.desk.requests()) == 1 })
-		check(b.desk.As("Bo").SetReaders(b.desk.requests()[0], []string{"Bo"}))
+		b.want(b.desk.As("Bo").SetReaders(b.desk.requests()[0], []string{"Bo"}), ErrNoContact)
+		check(b.desk.SetReaders(b.desk.requests()[0], []string{"Bo"}))
 
 		b.until("the request is whole", b.desk.hasWholeTip)
 		if ana, bo := b.desk.As("Ana").Contacts(), b.desk.As("Bo").Contacts(); len(ana) != 2 || len(bo) != 0 {

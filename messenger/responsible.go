@@ -4,6 +4,7 @@ package messenger
 // add notes. Whatever would destroy or hide some of it is left to that journalist and to the desk's owner.
 
 import (
+	"cmp"
 	"errors"
 
 	"github.com/harborline/deaddrop/internal/device/contact"
@@ -21,20 +22,42 @@ func (m *Messenger) assignee(s *contact.Snapshot) string {
 	return m.newsroom.Named(s.Assignee)
 }
 
+// maxEarlier is how far back claims are followed. Sources can make them form a circle.
+const maxEarlier = 16
+
+// responsible returns the journalist in whose care a conversation is, if any. A request that nobody
+// has taken belongs with the conversation that it claims to continue.
+func (m *Messenger) responsible(s *contact.Snapshot) string {
+	at := s
+	for range maxEarlier {
+		if name := m.assignee(at); name != "" && s.ReadableBy(name) {
+			return name
+		}
+		old := inbox{m}.Contact(string(at.Continues))
+		if at.Note == nil || old == nil {
+			break
+		}
+		at = old.Now()
+	}
+	return ""
+}
+
 // isColleagues reports whether the caller is a journalist, and the conversation is in another's care.
-// A request that nobody has taken belongs with the conversation that it claims to continue.
 func (m *Messenger) isColleagues(s *contact.Snapshot) bool {
 	if m.journalist == "" {
 		return false
 	}
-
-	responsible := m.assignee(s)
-	if responsible == "" && s.Note != nil {
-		if old := (inbox{m}).Contact(string(s.Continues)); old != nil && s.ReadableBy(old.Now().Assignee) {
-			responsible = m.assignee(old.Now())
-		}
-	}
+	responsible := m.responsible(s)
 	return responsible != "" && responsible != m.newsroom.Named(m.journalist)
+}
+
+// take gives a request that is being accepted to whoever has it in their care, or else to the caller.
+func (m *Messenger) take(s *contact.Snapshot) error {
+	if m.isColleagues(s) {
+		return ErrColleagues
+	}
+	s.Assignee = cmp.Or(m.responsible(s), m.journalist, s.Assignee)
+	return nil
 }
 
 // withholds reports whether a message is a disappearing one that waits for a colleague. Showing it

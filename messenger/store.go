@@ -75,6 +75,8 @@ type settings struct {
 	Removed map[ID]time.Time `json:",omitzero"`
 	Lost    int              // how many lost pages the user has been told of
 	LostAt  time.Time        `json:",omitzero"`
+	// Restrictions are those of removed sources, oldest first; see restrictionsAfter. It is never changed, only replaced.
+	Restrictions []formerSource `json:",omitzero"`
 	// RestoredAt is when Restore made the store. Another copy may have accepted any earlier knock.
 	RestoredAt time.Time `json:",omitzero"`
 	// RemovedKnocks were sent to contacts that have been removed; see recountKnocks.

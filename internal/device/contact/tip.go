@@ -40,13 +40,26 @@ type TipContent struct {
 	Text      string
 	Secret    convo.TipSecret
 	Continues ID
-	Earlier   *Snapshot // that conversation, if the desk has it
+	Earlier   *Snapshot // that conversation, or at least its readers, if the desk has them
+	// Former is the restriction that this same source had when it was last removed, if any.
+	Former *Restriction
+}
+
+// A Restriction is the readers of a source that has been removed.
+type Restriction struct {
+	Readers []string `json:",omitzero"`
+	Own     bool     `json:",omitzero"` // they did not merely follow those of an earlier conversation
 }
 
 // NewRequest returns a source's request, which has no record until the user changes it. The tip is zero if
 // there is none, and its text and secret matter only if it is whole.
 func NewRequest(env *Env, id ID, note convo.Note, posted time.Time, paid bool, tip Tip, content TipContent) *Contact {
 	s := Snapshot{Name: nameSource(env, id), Added: posted, Note: &note, Unpaid: !paid}
+	if former := content.Former; former != nil {
+		s.Restricted = true
+		s.Readers = former.Readers
+		s.OwnReaders = former.Own
+	}
 	s.showTip(tip, content)
 	return New(env, id, s)
 }

@@ -61,13 +61,41 @@ func (d *Desk) find(name convo.ID) string {
 	return ""
 }
 
-// findContact is contact.Env.Find.
+// maxClaims is how far findContact follows claims through the log. Sources can make them form a circle.
+const maxClaims = 16
+
+// findContact is contact.Env.Find. If the conversation has been removed, or still waits in the log, the
+// snapshot has only the readers that it had, or will have.
 func (d *Desk) findContact(name convo.ID) (contact.ID, *contact.Snapshot) {
 	id := d.find(name)
 	if c := d.Inbox.Contact(id); c != nil {
 		return c.ID(), c.Now()
 	}
+
+	for next, step := name, 0; next != "" && step < maxClaims; step++ {
+		var earlier contact.Snapshot
+		holder := d.find(next)
+		if c := d.Inbox.Contact(holder); c != nil {
+			earlier = contact.Snapshot{Restricted: c.Now().Restricted, Readers: c.Now().Readers}
+		} else if former := d.Inbox.Restriction(next); former != nil {
+			earlier = contact.Snapshot{Restricted: true, Readers: former.Readers}
+		} else {
+			next = d.loggedClaim(holder)
+			continue
+		}
+		return contact.ID(cmp.Or(id, d.Inbox.LocalID(name))), &earlier
+	}
 	return contact.ID(id), nil
+}
+
+// loggedClaim returns the conversation that a knock in the log claims to continue, if any.
+func (d *Desk) loggedClaim(id string) convo.ID {
+	k, ok := d.Knocks.Get(id)
+	if !ok || k.Kind != knocklog.WholeTip {
+		return ""
+	}
+	content, _ := (*convo.TextKey)(&k.Key).Content(k.Pieces) // a damaged tip claims nothing
+	return content.Continues
 }
 
 // maxWaiting is how many of one source's posts and additions wait in the log while its contact has no room. A source
