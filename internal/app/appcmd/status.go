@@ -43,7 +43,7 @@ func (c *statusCommand) health(ctx context.Context) (h messenger.Health, _ error
 	if !messenger.Exists(c.Store) {
 		return h, c.noStore()
 	}
-	url, err := web.Address(c.Store)
+	url, err := web.PeekAddress(c.Store)
 	if err != nil {
 		return messenger.Health{State: client.Offline, Warnings: []string{}}, nil
 	}

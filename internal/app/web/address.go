@@ -47,7 +47,27 @@ func Address(dir string) (string, error) {
 		removeAddress(dir, lock)
 		return "", errNoChat
 	}
+	return readAddress(dir)
+}
 
+// PeekAddress is Address for a command that must change nothing in the folder. It leaves what a crash left behind.
+func PeekAddress(dir string) (string, error) {
+	path := filepath.Join(dir, addressLock)
+	if _, err := os.Stat(path); err != nil { // taking the lock would create it
+		return "", errNoChat
+	}
+
+	lock, err := lockfile.Shared(path)
+	if err == nil {
+		lock.Close()
+	}
+	if !errors.Is(err, lockfile.ErrHeld) {
+		return "", errNoChat
+	}
+	return readAddress(dir)
+}
+
+func readAddress(dir string) (string, error) {
 	if names := addressNames(dir); len(names) == 1 {
 		return neturl.QueryUnescape(strings.TrimPrefix(names[0], addressName))
 	}
