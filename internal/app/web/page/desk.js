@@ -83,12 +83,23 @@ export const deskDialogs = {
     },
   },
 
+  // Every present reader is shown, so that saving changes only what the user has changed. If damage
+  // has destroyed the list, that is the owner alone, who has no name.
   readers: {
     fill(_, c) {
+      const readers = c.restricted ? c.readers ?? [""] : [];
       const names = model.state.journalists.filter(j => !j.revoked).map(j => j.name);
-      offer($("#reader-choices"), names.map(name => ({ value: name, name, checked: !!c.readers?.includes(name) })));
+      const among = (list, name) => list.some(other => other.toLowerCase() === name.toLowerCase());
+      offer($("#reader-choices"), [
+        ...names.map(name => ({ value: name, name, checked: among(readers, name) })),
+        ...readers.filter(name => !among(names, name)).map(name => ({ value: name, name: name || t("The desk's owner"), checked: true })),
+      ]);
     },
-    submit: (_, c) => tell(c.id, "restrict", { names: values("#reader-choices :checked"), was: c.readers ?? [] }),
+    async submit(_, c) {
+      const chosen = values("#reader-choices :checked");
+      const names = chosen.filter(Boolean);
+      if (names.length || !chosen.length) await tell(c.id, "restrict", { names, was: c.readers ?? [] });
+    },
   },
 
   // The list stays as it was on opening, because a request that came later may be a real source.
