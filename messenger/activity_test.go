@@ -97,3 +97,29 @@ func TestOnlyADeskLogsActivity(t *testing.T) {
 		}
 	})
 }
+
+func TestTheActivityLogCountsNothingThatDidNotHappen(t *testing.T) {
+	withFixtureOver(t, false, func(b fixture) {
+		desk, ids := b.newsroomWithRequests(1)
+		id := ids[0]
+		ana := desk.As("Ana")
+		check(ana.Accept(id, ""))
+		text, file := must(ana.Send(id, "a text")), must(ana.SendFile(id, photo("ledger.jpg", 10)))
+		must(ana.PeekFile(id, file))
+		b.want(ana.MarkSaved(id, text), ErrNoFile)
+		b.want(ana.MarkSaved(id, file+1), ErrNoMessage)
+		check(ana.SetReaders(id, nil))
+		_, _, err := desk.peekBackup(secret)
+		if log := must(desk.Activity()); err != nil || len(log) != 0 {
+			b.Fatalf("the log is %+v, and the backup gave %v", log, err)
+		}
+
+		check(ana.MarkSaved(id, file))
+		for range 2 {
+			check(ana.SetReaders(id, []string{"Ana"}))
+		}
+		if log := must(desk.Activity()); len(log) != 1 || !maps.Equal(log[0].Counts, map[Action]int{SavedFile: 1, ChoseReaders: 1}) {
+			b.Errorf("the log is %+v", log)
+		}
+	})
+}

@@ -126,7 +126,10 @@ func (m *Messenger) TimeForSize(bytes int) time.Duration {
 func (m *Messenger) ReadFile(id ID, number uint64) (Attachment, error) {
 	a, err := m.PeekFile(id, number)
 	if err == nil {
-		err = m.MarkShown(id, number)
+		err = m.MarkShown(id, number) // first, because if that fails, nobody gets the file
+	}
+	if err == nil {
+		err = m.MarkSaved(id, number)
 	}
 	if err != nil {
 		return Attachment{}, err
@@ -134,8 +137,8 @@ func (m *Messenger) ReadFile(id ID, number uint64) (Attachment, error) {
 	return a, nil
 }
 
-// PeekFile is ReadFile for a caller that may yet fail to pass the file on. It starts no lifetime, so call
-// MarkShown once the file is safe.
+// PeekFile is ReadFile for a caller that may yet fail to pass the file on. It starts no lifetime, and adds nothing
+// to a desk's activity log, so call MarkSaved once the file is safe.
 func (m *Messenger) PeekFile(id ID, number uint64) (Attachment, error) {
 	c, err := m.find(id)
 	if err != nil {
@@ -149,15 +152,30 @@ func (m *Messenger) PeekFile(id ID, number uint64) (Attachment, error) {
 	if err != nil {
 		return Attachment{}, err
 	}
+	return Attachment{info.Name, info.Type, data}, nil
+}
 
-	err = m.do(func() error {
+// MarkSaved says that the user has been given a message's file. That starts its lifetime, and counts in a desk's activity log.
+func (m *Messenger) MarkSaved(id ID, number uint64) error {
+	err := m.with(id, func(c *contact.Contact) error {
+		s := c.Now()
+		e := s.Find(number)
+		if m.withholds(s, e) {
+			return ErrColleagues
+		}
+		if number == 0 || number > s.Count { // any other message may have disappeared since it was saved
+			return ErrNoMessage
+		}
+		if e != nil && e.File == nil {
+			return ErrNoFile
+		}
 		m.logAction(SavedFile)
 		return nil
 	})
 	if err != nil {
-		return Attachment{}, err
+		return err
 	}
-	return Attachment{info.Name, info.Type, data}, nil
+	return m.MarkShown(id, number)
 }
 
 // RefuseFile stops the file that is arriving from a contact, and erases what has come. Its sender is told.

@@ -40,11 +40,14 @@ func (c *backupCommand) Run(ctx context.Context) error {
 			return cli.Answer{}, err
 		}
 		var backup fileAnswer
-		if err := s.post("backup", web.Request{RawPassphrase: passphrase}, &backup); err != nil {
+		if err := s.post("backup", web.Request{RawPassphrase: passphrase, Peek: true}, &backup); err != nil {
 			return cli.Answer{}, err
 		}
 		if err := writeNew(c.File, backup.content); err != nil {
 			return cli.Answer{}, fmt.Errorf("write the backup: %w", err)
+		}
+		if err := s.post("backedup", web.Request{}, nil); err != nil {
+			cli.Notice("The backup could not be added to the activity log: %v.", err)
 		}
 		text := "Wrote " + c.File + ". Whoever has it and the passphrase has your messages and keys, so keep the two apart. " +
 			"It can continue a conversation only until that conversation's keys are renewed, about once a day."

@@ -130,6 +130,8 @@ func (c *exportCommand) saveFiles(s *store, contact messenger.Contact, messages 
 		}
 		if err != nil { // one damaged file must not keep the others back
 			failed = errors.Join(failed, fmt.Errorf("message %d: %w", m.Number, err))
+		} else if err := s.post("contacts/"+string(contact.ID)+"/saved", web.Request{Number: m.Number}, nil); err != nil {
+			cli.Notice("The file of message %d could not be marked as saved: %v.", m.Number, err)
 		}
 	}
 	return failed

@@ -107,7 +107,7 @@ func (a *api) sendFile(r Request) (any, error) {
 			if sent.File == nil || sent.File.Size != len(r.Data) {
 				return false
 			}
-			f, _ := m.ReadFile(r.id, sent.Number)
+			f, _ := m.PeekFile(r.id, sent.Number)
 			return bytes.Equal(f.Data, r.Data)
 		}
 		if number := repeated(m.Messages(r.id), same, time.Now()); number > 0 {
@@ -124,7 +124,10 @@ func (a *api) saveFile(r Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	return saved, a.as(r).MarkShown(r.id, r.Number)
+	if err := a.as(r).MarkShown(r.id, r.Number); err != nil { // first, because if that fails, nobody gets the file
+		return nil, err
+	}
+	return saved, a.as(r).MarkSaved(r.id, r.Number)
 }
 
 // peekFile gives a journalist every file at one size. Whoever watches their tunnel could otherwise

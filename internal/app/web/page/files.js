@@ -34,7 +34,16 @@ const refusal = () => (chosen()?.scale === scale ? "" : converted.refusal ?? "")
 
 export async function fetchFile(id, number) {
   const { name, warning = "", data } = await send(path(id, "peek"), { number });
-  return { name, warning, bytes: decode(data) };
+  return { id, number, name, warning, bytes: decode(data) };
+}
+
+/**
+ * keepFile hands a file from fetchFile to the browser, and only then has it counted as saved.
+ * @param {{id: string, number: number, name: string, bytes: Uint8Array}} file
+ */
+export async function keepFile({ id, number, name, bytes }) {
+  saveFile(name, bytes);
+  await tell(id, "saved", { number });
 }
 
 export const fileDialogs = {
@@ -67,8 +76,8 @@ export const fileDialogs = {
       put($("#save-name"), t("It is saved as {name}, whatever its sender called it.", file));
       put($("#save-warning"), fromProgram(file.warning));
     },
-    submit() {
-      if (saving) saveFile(saving.name, saving.bytes);
+    async submit() {
+      if (saving) await keepFile(saving);
     },
   },
 
