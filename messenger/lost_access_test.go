@@ -9,6 +9,7 @@ import (
 
 	gw "github.com/harborline/deaddrop/internal/device/session/gatewaytest"
 	"github.com/harborline/deaddrop/internal/lab/effort"
+	"github.com/harborline/deaddrop/internal/lab/knownbug"
 )
 
 func TestARevokedJournalistsInvitationEnds(t *testing.T) {
@@ -93,6 +94,30 @@ func TestARestrictionFollowsFromTheKnockOn(t *testing.T) {
 		b.until("the other journalist has the other tip", func() bool { return len(b.desk.As("Bo").Search("another source", 0)) == 1 })
 		if bo := b.desk.As("Bo").Contacts(); len(bo) != 1 {
 			b.Errorf("the other journalist sees %+v", bo)
+		}
+	})
+}
+
+func TestBugAnAbandonedReconnectionStaysHidden(t *testing.T) {
+	effort.SkipUnlessFull(t)
+	if knownbug.Fails(t, "the other journalist sees 1") {
+		return
+	}
+	withTable(t, "", func(b *tableFixture) {
+		b.listAndAccept()
+		_, request := b.reconnectRestricted()
+		check(b.source.Close())
+
+		// The boards of two days are skipped, because reading them takes the test too long.
+		check(b.desk.Close())
+		time.Sleep(3 * 24 * time.Hour)
+		skipped := b.desk.reopen().desk.Progress()
+		skipped.Next = b.desk.round()
+		check(b.desk.put(boardsRecord, encode(skipped)))
+		b.desk.reopen().start()
+		b.until("the desk gives up the tip", func() bool { return b.desk.tipState(request) == TipIncomplete })
+		if bo := b.desk.As("Bo").Contacts(); len(bo) != 0 {
+			b.Errorf("the other journalist sees %d", len(bo))
 		}
 	})
 }

@@ -1,6 +1,6 @@
 # Bug 388: A restricted source whose reconnecting tip failed was shown to every journalist
 
-**Open in part.** Every journalist sees the request, without any text, until the tip or another text arrives.
+**Open in part.** If the tip never becomes whole, every journalist sees the request, without any text, once the desk has given the tip up after two days.
 
 **Found by** An independent test of the clients. It is a remainder of bug 327.
 
@@ -12,7 +12,9 @@
 
 **A second fix.** A desk that was behind with the boards, or had missed some, still met the source without the claim, and showed its texts to all. The source now repeats the claim wherever a text can arrive: in a piece of the line that precedes all records, in posts until its tip is delivered, and in additions. The desk applies the restriction in the same change that stores the text.
 
-**Tests.** `messenger.TestARestrictionFollowsASourceWhoseTipTheDeskHasMissed`, `TestAReconnectionWhoseTipFailsSendsNothingElse` and `TestAColleagueCannotTakeARestrictedSourceThatReconnects`. Expected to fail: `TestBugARestrictionFollowsFromTheKnockOn`.
+**A third fix.** A request whose tip is still arriving could be any source's. It is now shown only to the owner, to its assignee, and to journalists who may read every source, removed ones included. The others see a new tip once it is whole, and can tell from that that something is restricted. We did not extend this to tips that the desk has given up, because an unrelated source whose tip was cut short would then wait for the owner alone, and losing a tip is worse than showing an empty request.
+
+**Tests.** `messenger.TestARestrictionFollowsFromTheKnockOn`, `messenger.TestARestrictionFollowsASourceWhoseTipTheDeskHasMissed`, `TestAReconnectionWhoseTipFailsSendsNothingElse` and `TestAColleagueCannotTakeARestrictedSourceThatReconnects`. Expected to fail: `TestBugAnAbandonedReconnectionStaysHidden`.
 
 **Cost.** After such an outage, the source spends another tip's knocks. The claim takes one round of the line whenever the setting is sent, and 16 bytes of a post or an addition. The source's record keeps the earlier conversation's ID.
 
