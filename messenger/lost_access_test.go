@@ -103,8 +103,12 @@ func TestBugAnAbandonedReconnectionStaysHidden(t *testing.T) {
 	if knownbug.Fails(t, "the other journalist sees 1") {
 		return
 	}
-	withTable(t, "", func(b *tableFixture) {
-		b.listAndAccept()
+	withFixtureOver(t, false, func(f fixture) {
+		b := &tableFixture{fixture: f, desk: f.create(Options{Desk: "Desk"}).start(), source: f.create(Options{}).start()}
+		b.toDesk = must(b.source.Knock("", must(b.desk.Card())))
+		b.until("the knock arrives", func() bool { return len(b.desk.requests()) == 1 })
+		b.toSource = b.desk.requests()[0]
+		check(b.desk.AcceptParked(b.toSource, ""))
 		_, request := b.reconnectRestricted()
 		check(b.source.Close())
 
