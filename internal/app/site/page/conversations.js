@@ -61,7 +61,7 @@ const actions = {
   confirm: c => post(c, {}),
   again: c => confirm({
     title: t("Knock again?"), button: t("Knock again"), posts: c,
-    purpose: t("This posts your tip once more, and takes as long as it did the first time."),
+    purpose: t("This posts your tip once more, and takes a little longer than it did the first time."),
   }, () => change("knockAgain", c.id)),
   remove: c => confirm({
     title: t("Remove this conversation?"), button: t("Remove"), posts: null,
@@ -115,8 +115,8 @@ function drawThread(article, c) {
   put($(".problem", article), fromProgram(c.problem ?? ""));
   const typed = !!$("textarea", article).value;
   for (const part of $$(".reply", article)) part.hidden = !c.offline?.canPost && !typed;
-  $("[value=confirm]", article).hidden = sending || !c.offline?.confirmDue;
-  $("[value=again]", article).hidden = sending || c.state !== "waiting";
+  $("[value=confirm]", article).hidden = sending || !(c.offline?.confirmDue || c.next === "renew");
+  $("[value=again]", article).hidden = sending || !(c.state === "waiting" || c.next === "knock");
 }
 
 /** @param {Conversation[]} conversations */

@@ -9,7 +9,7 @@ import { Thread } from "./threads.js";
 /** @typedef {{number: number, mine: boolean, text: string, state: string, label: string, at: string, stripped?: number, canPost?: boolean}} Message a messenger.Message */
 /** @typedef {{canPost?: boolean, posting?: {left: number}, confirmDue?: boolean, reconnectDue?: boolean, blockMissing?: boolean, needLine?: number}} Offline */
 /** @typedef {{state: string, pieces: number, total: number, brief?: boolean, keptUntil?: string}} Tip */
-/** @typedef {{id: string, name: string, state: string, unread: number, awaitsTurn?: boolean, problem?: string, tip?: Tip, offline?: Offline, messages: Message[] | null}} Conversation a messenger.Contact */
+/** @typedef {{id: string, name: string, state: string, unread: number, awaitsTurn?: boolean, next?: string, problem?: string, tip?: Tip, offline?: Offline, messages: Message[] | null}} Conversation a messenger.Contact */
 /** @typedef {{saved: boolean, closed?: boolean, warnings?: string[], conversations: Conversation[]}} View a messenger.VaultView */
 /** @typedef {{knocks: number, mostKnocks: number, time: number, hidden: boolean, renews?: boolean, addition?: boolean}} Cost a messenger.TipCost or PostCost */
 
@@ -107,4 +107,4 @@ export async function change(name, ...args) {
 export const isSaved = (c, m) => m.state === "posted" || m.state === "delivered" || m.number <= (lastSaved.get(c.id) ?? 0);
 
 /** @param {Conversation} c */
-export const isSending = c => c.state === "knocking" || !!c.offline?.posting || (c.tip?.state === "sending" && !c.problem);
+export const isSending = c => c.next === "goes" || !!c.offline?.posting;

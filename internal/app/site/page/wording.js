@@ -67,10 +67,18 @@ export const desk = ({ fingerprint, until }) => (Date.parse(until) < Date.now()
 
 /** Stage says what is happening in a conversation, and what the source should do.
  * @param {Conversation} c @param {boolean} sending */
-export function stage({ tip, offline, awaitsTurn }, sending) {
+export function stage({ tip, offline, awaitsTurn, next }, sending) {
   const stay = t("Keep this page open, unlocked and on the screen. If you leave, it goes on when you next unlock it.");
   if (offline?.posting) return `${t("Posting, with about {time} left.", { time: words.span(words.seconds(offline.posting.left)) })} ${stay}`;
   if (sending) return `${t("Your tip is being posted: {pieces} of {total} pieces are out.", { pieces: tip?.pieces ?? 0, total: tip?.total ?? 1 })} ${stay}`;
+  const step = pick({
+    knock: t("Nothing more is sent until you knock again."),
+    post: t("A message is waiting here. Press Post under it to send it now."),
+    later: t("Another post is under way. You can post here once it has ended."),
+    renew: t("A message is waiting here. First confirm what you have received, which renews your keys, and then post it."),
+    startAgain: t("This conversation cannot go on. Copy your text, remove it, and send a new tip."),
+  }, next);
+  if (step) return step;
   if (awaitsTurn) return t("Your conversations take turns at being checked, and this one's turn has not come, so an answer may already be waiting. Unlock the page again in a later visit, since a turn can take hours. If you have just posted, lock the page and leave it open for a while: closing it at once would single you out.");
   if (tip?.keptUntil) {
     return t("Your tip is posted, but only an answer shows that it has arrived. The newsroom can collect it until {time}. If it has not answered by then, knock again. Lock the page, and leave it open for a while: closing it at once would single you out.", { time: moment(tip.keptUntil) });
