@@ -8,7 +8,7 @@
 
 **Cause.** One error served both a queued message and a text that was only being priced. The dialog never looked at its message again.
 
-**Fix.** The refusal of a text that is not queued says that nothing was sent, and a vault's problems never advise a line. The dialog closes once its message goes by another way. While a first reply is being typed, the page says what sending it exposes, and the conversation can be parked beforehand.
+**Fix.** The refusal of a text that is not queued says that nothing was sent, and a vault's problems never advise a line. The dialog closes once its message goes by another way. Before a first reply, the page says what sending it exposes, and the conversation can be parked beforehand.
 
 **Tests.** `site.TestAFailedOrDeclinedTipIsSentAgain` and `web.TestBrowserSaysWhatMovesATipOrAReplyNext`.
 

@@ -61,7 +61,8 @@ func TestBrowserSaysWhatMovesATipOrAReplyNext(t *testing.T) {
 
 	must(t, source.Resume(holder))
 	b.fill("#composer textarea", "a reply")
-	b.sees("#cost", "gives the conversation a line")
+	b.sees("#pace", "gives the conversation a line")
+	b.screen("first-reply")
 	b.say("a reply")
 	b.sees("#notice", "Every line is taken, so nothing can be posted here")
 

@@ -551,7 +551,7 @@ export default {
     "Your tip to {name}": "Su pista para {name}",
     "Every line is taken, so it waits until one is free. Park another conversation if need be.": "Todas las líneas están ocupadas, así que esperará hasta que quede una libre. Pause otra conversación si hace falta.",
     "This posts your tip once more. The newsroom is shown it only once.": "Esto deposita su pista una vez más. La redacción la verá una sola vez.",
-    "Sending this gives the conversation a line. While it has one, someone who seizes the newsroom's computer can find you by cutting off connections. To avoid that, park it first in its options.": "Al enviar esto, la conversación recibe una línea. Mientras la tenga, quien se incaute del equipo de la redacción podrá dar con usted cortando conexiones. Para evitarlo, páusela antes en sus opciones.",
+    "Sending a message gives the conversation a line. While it has one, someone who seizes the newsroom's computer can find you by cutting off connections. To avoid that, park it first in its options.": "Al enviar un mensaje, la conversación recibe una línea. Mientras la tenga, quien se incaute del equipo de la redacción podrá dar con usted cortando conexiones. Para evitarlo, páusela antes en sus opciones.",
     "Next in turn": "Esperando su turno",
     "This goes out by itself once the post that has the line has ended.": "Esto saldrá solo cuando termine el depósito que ocupa la línea.",
     "Another post is under way. You can post here once it has ended.": "Hay otro depósito en curso. Podrá depositar aquí cuando termine.",

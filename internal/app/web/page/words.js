@@ -137,16 +137,15 @@ export function pace(c, { status: { table }, contacts }) {
     return t("They need not be online. Your answer is ready for them after {least} to {most}. They get it when they next start deaddrop, or about every {every} if it keeps running.", { ...delays(table), every: span(seconds(table.readEvery)) });
   }
   const turns = contacts.filter(other => answered(other) && other.fingerprint).length;
-  return t("An answer waits for you, from {least} to {most} after it is written. deaddrop looks for answers when it starts, and then every {every}.", { ...delays(table), every: span(turns * seconds(table.readEvery)) });
+  const answers = t("An answer waits for you, from {least} to {most} after it is written. deaddrop looks for answers when it starts, and then every {every}.", { ...delays(table), every: span(turns * seconds(table.readEvery)) });
+  return `${answers} ${unparking(c)}`.trim();
 }
+
+// unparking warns of what a first reply exposes.
+const unparking = c => (c.onlyTipped ? t("Sending a message gives the conversation a line. While it has one, someone who seizes the newsroom's computer can find you by cutting off connections. To avoid that, park it first in its options.") : "");
 
 // draftCost says what sending a draft would take, given the server's answer about it.
-export function draftCost(c, answer, state) {
-  const unparks = c.onlyTipped && t("Sending this gives the conversation a line. While it has one, someone who seizes the newsroom's computer can find you by cutting off connections. To avoid that, park it first in its options.");
-  return [timeToSend(c, answer, state), unparks].filter(Boolean).join(" · ");
-}
-
-function timeToSend(c, { rounds, post, needsLine }, { status, period }) {
+export function draftCost(c, { rounds, post, needsLine }, { status, period }) {
   if (!rounds) return "";
   if (!answered(c) || c.present || !status.table) return t("About {time} to send", { time: span(rounds * seconds(period)) });
   if (needsLine) return t("This is so long that it needs a line. Send it in parts.");
