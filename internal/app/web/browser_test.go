@@ -52,6 +52,7 @@ func awaitKnock(source, desk tab) {
 		if source.holds(visible("#stage-title", "may not have arrived")) {
 			source.t.Log("three knocks were lost with their rounds")
 			source.press("Knock again…")
+			source.sees("#reknock", "Knock again?")
 			source.finish("Knock again")
 		}
 	}
@@ -65,6 +66,7 @@ func turnAway(unknownSource, desk tab) {
 	unknownSource.knock()
 	awaitKnock(unknownSource, desk)
 	unknownSource.press("Knock again…")
+	unknownSource.sees("#reknock", "Knock again?")
 	unknownSource.finish("Knock again")
 	unknownSource.sees("#stage-title", "Knocking…")
 

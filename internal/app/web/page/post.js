@@ -40,6 +40,7 @@ export const postDialogs = {
   reknock: {
     async fill(_, c) {
       put($("#reknock-cost"), "");
+      if (!c.tip) return;
       const cost = await send(`contacts/${encodeURIComponent(c.id)}/knockcost`);
       if (model.state && cost.tip) put($("#reknock-cost"), `${t("This posts your tip once more. The newsroom is shown it only once.")} ${describeCost(cost)}`);
     },
