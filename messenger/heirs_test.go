@@ -61,6 +61,15 @@ func TestARevokedReaderCanStayOnTheList(t *testing.T) {
 	})
 }
 
+func TestNoJournalistIsNamedLikeTheOwner(t *testing.T) {
+	withFixtureOver(t, false, func(b fixture) {
+		desk := b.create(Options{Desk: "Desk"})
+		for _, name := range []string{"You", " you ", "the  owner", "USTED"} {
+			b.want(errorOf(desk.AddJournalist(name)), errOwnersName)
+		}
+	})
+}
+
 // A modelled is what the manual says of one conversation at a desk.
 type modelled struct {
 	atSource, atDesk ID // the first is empty for an invitation, and the second after a removal

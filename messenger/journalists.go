@@ -20,6 +20,11 @@ var (
 	ErrRevoked      = desk.ErrRevoked
 )
 
+// ownersNames are what the page and the commands call the owner, or the user, beside the names of journalists.
+var ownersNames = []string{"You", "The owner", "The desk's owner", "Nobody", "Usted", "Responsable de la mesa", "Nadie"}
+
+var errOwnersName = errors.New("that name could be mistaken for the desk's owner or for nobody; choose another")
+
 // A Journalist is someone who has, or once had, access to a desk.
 type Journalist struct {
 	Name    string    `json:"name"`
@@ -54,6 +59,9 @@ func (m *Messenger) AddJournalist(name string) (token string, err error) {
 	name, err = cleanName(name, "")
 	if err != nil {
 		return "", err
+	}
+	if includes(ownersNames, name) {
+		return "", errOwnersName
 	}
 	err = m.manageNewsroom(func() (err error) {
 		token, err = m.newsroom.Add(name, m.clock.Now())

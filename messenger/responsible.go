@@ -66,6 +66,18 @@ func (m *Messenger) withholds(s *contact.Snapshot, e *history.Entry) bool {
 	return e != nil && s.Sealed(e) && m.isColleagues(s)
 }
 
+func countSealed(s *contact.Snapshot) (count int) {
+	for e := range s.Backward() {
+		if e.Number <= s.Shown {
+			break
+		}
+		if s.Sealed(e) {
+			count++
+		}
+	}
+	return count
+}
+
 // findOwn is find, for a call that colleagues may not make.
 func (m *Messenger) findOwn(id ID) (*contact.Contact, error) {
 	c, err := m.find(id)

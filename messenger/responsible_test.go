@@ -64,6 +64,10 @@ func TestAJournalistDestroysAndHidesNothingOfAColleagues(t *testing.T) {
 			b.Fatal("Ben has declined Ana's request")
 		}
 
+		if his, hers := must(ben.Contact(id)).Withheld, must(desk.As("Ana").Contact(id)).Withheld; his != 1 || hers != 0 {
+			b.Errorf("%d messages are said to be withheld from Ben, and %d from Ana", his, hers)
+		}
+
 		check(ben.Cancel(id, must(ben.Send(id, "a slip"))))
 		check(ben.DeleteNote(id, must(ben.AddNote(id, "a slip"))))
 		if shown := must(desk.As("Ana").Show(id)); shown[0].Expires.IsZero() || ben.Messages(id)[0].Text != "fleeting" {

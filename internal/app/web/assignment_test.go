@@ -3,7 +3,9 @@ package web
 // What the desk's page lets a journalist do to who has a conversation.
 
 import (
+	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/chromedp/chromedp"
@@ -109,5 +111,36 @@ func TestAnEndedConversationIsTheFirstToLoseItsLine(t *testing.T) {
 	b.open("line")
 	if chosen := b.eval(`document.querySelector("#line select").value`); chosen != string(id) {
 		t.Errorf("the dialog offers to park %s", chosen)
+	}
+}
+
+// The messenger's tests show when a message is withheld. Here the page is only told so.
+func TestAColleagueIsToldOfAWithheldMessage(t *testing.T) {
+	chromium := browser(t)
+	_, owner, id := sharedDesk(t)
+	ben := newTab(t, chromium, owner.addJournalist("Ben").url)
+	ben.press("Port source")
+	ben.eval(`{
+		const json = Response.prototype.json;
+		Response.prototype.json = async function () {
+			const answer = await json.call(this);
+			for (const c of answer.contacts ?? []) c.withheld = 2;
+			return answer;
+		};
+	} ""`)
+	const notice = "2 disappearing messages are left out"
+	for attempt := 0; !ben.holds(visible("#withheld", notice)); attempt++ { // an answer may have been on its way
+		if attempt == 3 {
+			t.Fatal("the thread has no notice")
+		}
+		name := fmt.Sprint("Source ", attempt)
+		owner.post("contacts/"+string(id)+"/rename", Request{Name: name}, nil)
+		ben.sees("#name", name)
+	}
+
+	ben.open("details")
+	ben.press("Export…")
+	if export := string(ben.download("Save as a text file")); !strings.Contains(export, notice) {
+		t.Errorf("the export is %q", export)
 	}
 }

@@ -92,7 +92,7 @@ export const deskDialogs = {
       const among = (list, name) => list.some(other => other.toLowerCase() === name.toLowerCase());
       offer($("#reader-choices"), [
         ...names.map(name => ({ value: name, name, checked: among(readers, name) })),
-        ...readers.filter(name => !among(names, name)).map(name => ({ value: name, name: name || t("The desk's owner"), checked: true })),
+        ...readers.filter(name => !among(names, name)).map(name => ({ value: name, name: name || t("The desk's owner"), detail: name && t("Access revoked"), checked: true })),
       ]);
     },
     async submit(_, c) {
@@ -130,6 +130,15 @@ export function drawRequestChoices() {
     put($("span", row), "");
   }
 }
+
+/**
+ * withheldNotice stands in for the disappearing messages that wait for a colleague. It is empty if there are none.
+ * @param {{withheld?: number}} c
+ * @returns {string}
+ */
+export const withheldNotice = ({ withheld: n }) => (n
+  ? t("{n} disappearing message is left out until your colleague has read it.|{n} disappearing messages are left out until your colleague has read them.", { n })
+  : "");
 
 export function drawNotes(c) {
   put($("#notes-button .badge"), c.notes ?? 0);
