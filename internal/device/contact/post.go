@@ -140,8 +140,10 @@ func (c *Contact) RepeatTip(s *Snapshot) error {
 	return s.Talk.RepeatTip(c.env.Network, c.card, c.env.Clock.Round())
 }
 
-// explainLostText says what to do about a tip or a later text that cannot be posted again until the keys are renewed.
-func (c *Contact) explainLostText(s *Snapshot) string {
+const postLost = "Something that you posted has not reached the desk, so it is queued again. Post it once more."
+
+// explainLostText says what to do about a tip or a later text that was posted, and that the desk lacks.
+func (c *Contact) explainLostText(s *Snapshot) (advice string) {
 	if s.Fingerprint == "" || s.State() != Active {
 		return ""
 	}
@@ -155,9 +157,11 @@ func (c *Contact) explainLostText(s *Snapshot) string {
 		} else if errors.Is(err, convo.ErrRenewFirst) {
 			return "The desk has answered without confirming something that you added to your tip, so it may lack it. Post any other message, which renews your keys. " +
 				"If the addition is still queued after the desk's next answer or receipt, post it too."
+		} else if !s.Present(c.env.Clock.Round()) { // or else the line carries it
+			advice = postLost
 		}
 	}
-	return ""
+	return advice
 }
 
 // StartPost carries out a plan that was made from the same snapshot. Call it within Update.

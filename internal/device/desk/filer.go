@@ -146,9 +146,27 @@ func (f *Filer) File(ctx context.Context) error {
 	defer func() { clear(tips) }()
 	f.searchRereading(tips)
 
-	// A late board can call for another search of the entries before it, so there are two passes.
+	// A late board calls for another search of the later ones, so there are two passes. The second goes by
+	// round and skips no board after its first, because a renewal that it finds gives the keys for those.
 	entries := f.spool.Entries()
-	for _, e := range slices.Concat(entries, entries) {
+	if err := f.search(ctx, entries, &tips); err != nil {
+		return err
+	}
+	slices.SortStableFunc(entries, func(a, b spool.Entry) int { return cmp.Compare(a.Round, b.Round) })
+	if i := slices.IndexFunc(entries, f.awaitsSearch); i >= 0 {
+		f.searchAgainAfter(entries[i].Round)
+	}
+	if err := f.search(ctx, entries, &tips); err != nil {
+		return err
+	}
+	return f.save(tips)
+}
+
+func (f *Filer) awaitsSearch(e spool.Entry) bool { return !f.searched[e] }
+
+// search files and searches the entries that need it, and adds their new tips to the list.
+func (f *Filer) search(ctx context.Context, entries []spool.Entry, tips *[]knocklog.Knock) error {
+	for _, e := range entries {
 		hasKnocks := e.Number >= f.reached.Filed.Entry && !f.logFull.Load()
 		if !hasKnocks && f.searched[e] {
 			continue
@@ -159,7 +177,7 @@ func (f *Filer) File(ctx context.Context) error {
 		}
 
 		if hasKnocks {
-			tips = append(tips, f.fileKnocks(e, b.Knocks)...)
+			*tips = append(*tips, f.fileKnocks(e, b.Knocks)...)
 		}
 		if hasKnocks && len(b.Contents) > 0 {
 			f.searchAgainAfter(e.Round)
@@ -168,11 +186,11 @@ func (f *Filer) File(ctx context.Context) error {
 		f.boxes += len(b.Contents)
 		f.pace()
 		board := convo.NewTipBoard(e.Round, b.Contents)
-		f.addPieces(tips, board)
+		f.addPieces(*tips, board)
 		f.searchPosts(board)
 		f.searched[e] = true
 	}
-	return f.save(tips)
+	return nil
 }
 
 // discardDamaged takes every board with a damaged file out of the spool, so that the reader fetches it
@@ -202,10 +220,9 @@ func (f *Filer) load(e spool.Entry) (OpenedBoard, error) {
 	return decodeBoard(data), err
 }
 
-// searchAgainAfter is for a board that may have brought tips. It changes nothing if boards come in order.
+// searchAgainAfter is for a board that may have brought tips or renewals. It changes nothing if boards come in order.
 func (f *Filer) searchAgainAfter(round uint64) {
-	last := round + f.keys.Load().TipRounds()
-	maps.DeleteFunc(f.searched, func(e spool.Entry, _ bool) bool { return round < e.Round && e.Round <= last })
+	maps.DeleteFunc(f.searched, func(e spool.Entry, _ bool) bool { return round < e.Round })
 }
 
 // fileKnocks moves the cursor through an entry's knocks, unless the log fills up. It returns the new tips.
