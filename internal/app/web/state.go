@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/harborline/deaddrop/internal/host/sleep"
 	"github.com/harborline/deaddrop/internal/protocol/plaintext"
 	"github.com/harborline/deaddrop/messenger"
 )
@@ -98,12 +99,7 @@ func (a *api) watchPaced(w http.ResponseWriter, r *http.Request) {
 	if r.FormValue("seen") != "" {
 		due = due.Add(pacedLead).Truncate(pacedInterval).Add(pacedInterval)
 	}
-	waitUntil := func(t time.Time) {
-		select {
-		case <-time.After(time.Until(t)):
-		case <-r.Context().Done():
-		}
-	}
+	waitUntil := func(t time.Time) { sleep.Until(r.Context(), time.Now, t, pacedLead+pacedInterval) }
 
 	waitUntil(due.Add(-pacedLead))
 	body := encodePadded(a.state(r))

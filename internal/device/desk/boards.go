@@ -269,7 +269,7 @@ func (d *Desk) Read(ctx context.Context, boards *client.Boards, waiting *spool.S
 			due = round < open && round <= d.progress.Load().Next
 		}
 		if !due {
-			sleep.For(ctx, time.Until(n.Deadline(n.RoundAt(time.Now()))))
+			sleep.Until(ctx, d.Clock.Now, n.Deadline(open), n.Period())
 			continue
 		}
 

@@ -22,7 +22,6 @@ import (
 var ErrExpired = errors.New("the board of that round is no longer kept")
 
 const (
-	maxSleep    = 5 * time.Second
 	maxFailures = 4 // in a row, with nothing gained
 	secureEvery = 3 // see download.fruitless
 	turnPeriods = 5 // see turn
@@ -106,11 +105,8 @@ func (r *Reader) Read(ctx context.Context, round uint64) ([]byte, error) {
 // read gives earlier each section but the last, which it returns. A section has at most limit boxes.
 // Once earlier has returned, its section is overwritten.
 func (r *Reader) read(ctx context.Context, round uint64, limit int64, earlier func(Section)) (Section, error) {
-	// Timers stand still while a laptop sleeps.
-	for deadline := r.net.Deadline(round); time.Now().Before(deadline); {
-		if !sleep.For(ctx, min(time.Until(deadline), maxSleep)) {
-			return Section{}, ctx.Err()
-		}
+	if !sleep.Until(ctx, time.Now, r.net.Deadline(round), math.MaxInt64) { // a caller may ask for any future round
+		return Section{}, ctx.Err()
 	}
 
 	in := download{

@@ -17,6 +17,27 @@ func For(ctx context.Context, d time.Duration) bool {
 	return ctx.Err() == nil
 }
 
+// checkEvery is how often Until reads its clock.
+const checkEvery = 5 * time.Second
+
+// Until waits for a wall clock to reach t, and reports whether it has while ctx was live. Use it in place of a timer for
+// time.Until(t). The clock may be set forward, and timers stop while a laptop sleeps, so it reads the clock every few
+// seconds. The clock may be set back, or t may come from a wrong one, so it gives up once it has waited for limit.
+func Until(ctx context.Context, now func() time.Time, t time.Time, limit time.Duration) bool {
+	for start := time.Now(); ctx.Err() == nil; {
+		left := t.Sub(now())
+		allowed := limit - time.Since(start)
+		if left <= 0 || allowed <= 0 {
+			return left <= 0
+		}
+		select {
+		case <-time.After(min(left, allowed, checkEvery)):
+		case <-ctx.Done():
+		}
+	}
+	return false
+}
+
 // Retry calls try until it succeeds or ctx ends, with a pause after each failure. It returns the
 // last call's results. It also gives up on any of the final errors.
 func Retry[T any](ctx context.Context, pause time.Duration, try func() (T, error), final ...error) (T, error) {
