@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -149,12 +150,15 @@ func (b fixture) open(dir string) *user {
 	return u.reopen()
 }
 
-func (u *user) reopen() *user {
+func (u *user) reopen() *user { return u.reopenOffBy(0) }
+
+func (u *user) reopenOffBy(clockError time.Duration) *user {
 	if u.Messenger != nil {
 		check(u.Close())
 	}
 	u.disk = new(disk)
 	u.host = newHost()
+	u.clockError.Store(int64(clockError))
 	// On a random schedule, a read of the table could fall between any two steps of a test.
 	u.Messenger = must(open(u.dir, secret, u.disk.tap, u.host, tabletest.SameSchedule{Reader: cryptorand.Reader}))
 	if !u.fixture.compress {
@@ -256,10 +260,12 @@ type file struct {
 	store.File
 	disk     *disk
 	unsynced map[int64][]byte // what the pages held before
+
+	unreadable atomic.Bool
 }
 
 func (d *disk) tap(f store.File) store.File {
-	d.files = append(d.files, &file{f, d, map[int64][]byte{}})
+	d.files = append(d.files, &file{File: f, disk: d, unsynced: map[int64][]byte{}})
 	return d.files[len(d.files)-1]
 }
 
@@ -277,6 +283,13 @@ func (d *disk) ask(at int64) error {
 		return nil
 	}
 	return before(at)
+}
+
+func (f *file) ReadAt(data []byte, at int64) (int, error) {
+	if f.unreadable.Load() {
+		return 0, errDisk
+	}
+	return f.File.ReadAt(data, at)
 }
 
 func (f *file) WriteAt(data []byte, at int64) (int, error) {

@@ -21,9 +21,9 @@ type Health struct {
 // of the table, and the warning about one stays for hours, until the next.
 func (m *Messenger) faultTopics() []string {
 	if m.origin.Desk != "" {
-		return []string{"boards", "desk", "disk"}
+		return []string{"boards", "desk", "disk", "unreadable"}
 	}
-	return []string{"disk", "table"}
+	return []string{"disk", "table", "unreadable"}
 }
 
 // Health returns the present health. It changes nothing, and starts no message's lifetime.

@@ -43,3 +43,38 @@ func TestAFileOfPagesThatIsPutBackIsNotOverwritten(t *testing.T) {
 		}
 	})
 }
+
+// The disk takes writes, and gives nothing back from one file of pages or from both.
+func TestAStoreThatCannotBeReadIsNotCalledRepaired(t *testing.T) {
+	for failing := 1; failing <= 2; failing++ {
+		withFixtureOver(t, false, func(b fixture) {
+			desk := b.create(Options{Desk: "Desk"}).start()
+			id := must(desk.Invite("A source"))
+			b.rounds(3)
+			for _, f := range desk.disk.files[:failing] {
+				f.unreadable.Store(true)
+			}
+
+			b.rounds(3)
+			for range 10 {
+				b.rounds(1)
+				h := desk.Health()
+				if h.Working != (failing == 1) || desk.warned("Nothing was lost") || !desk.warned("make a backup") {
+					b.Fatalf("%d files fail, and the desk says %+v", failing, h)
+				}
+			}
+			dir := b.TempDir()
+			check(restore(dir, secret, must(desk.backup(secret))))
+			if name := b.open(dir).sees(id).Name; name != "A source" {
+				b.Errorf("%d files fail, and the backup has the contact %q", failing, name)
+			}
+
+			for _, f := range desk.disk.files {
+				f.unreadable.Store(false)
+			}
+			if b.rounds(3); !desk.Health().Working || desk.warned("make a backup") {
+				b.Errorf("the disk reads again, and the desk says %+v", desk.Health())
+			}
+		})
+	}
+}

@@ -53,7 +53,7 @@ func (v *Store) noteWritten(name string, data []byte) {
 	}
 }
 
-// read returns a record from the disk, or nil if it has no value.
+// read returns a record from the disk, or else from memory. It returns nil if the record has no value.
 func (v *Store) read(r *record, name string) ([]byte, error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -70,6 +70,9 @@ func (v *Store) read(r *record, name string) ([]byte, error) {
 		if data, whole := v.readMirror(v.mirrors[mirror], name, r); whole {
 			return data, nil
 		}
+	}
+	if len(r.value) > 0 {
+		return slices.Clone(r.value), nil
 	}
 	return nil, fmt.Errorf("%w: a record is unreadable in both copies; restart deaddrop to see what is lost", ErrDamaged)
 }
