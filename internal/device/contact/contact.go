@@ -159,7 +159,8 @@ type Snapshot struct {
 	// Unsaved says that some of it is not in the contact's record, but only in the desk's log.
 	Unsaved bool `json:"-"`
 
-	prepared bool // its queued texts have their places in the row
+	prepared      bool   // its queued texts have their places in the row
+	preparedAfter uint64 // the issue after which they are sealed
 }
 
 // New returns a contact that is saved with its first Update.

@@ -21,7 +21,7 @@ const maxAdditions = 16
 type Publishing struct {
 	Listed   bool
 	Rowless  map[ID]bool // the accepted contacts for which the block has no room
-	Built    uint64      // the latest issue whose build has begun
+	Built    uint64      // the latest issue whose build has begun, or convo.UnknownIssue
 	Uploaded uint64      // the latest issue whose block a server has taken, unless a listing has ended since
 }
 
@@ -48,6 +48,7 @@ func (c *Contact) HasRow(s *Snapshot) bool {
 // prepareRow is the last step of every change.
 func (c *Contact) prepareRow(s *Snapshot, built uint64) {
 	s.prepared = c.HasRow(s)
+	s.preparedAfter = built
 	if s.prepared {
 		s.Talk.Prepare(built)
 	}
@@ -62,7 +63,7 @@ func (c *Contact) RowState(previous uint64) *convo.Conversation {
 	if c.removed {
 		return nil
 	}
-	if !s.prepared { // it may have been saved before it had a row
+	if !s.prepared || s.preparedAfter > previous { // it may have been saved before it had a row, or under a wrong clock
 		s = s.clone()
 		c.prepareRow(s, previous)
 		c.now.Store(s)

@@ -103,6 +103,7 @@ type Desk struct {
 	counted   atomic.Uint64            // the next round to read, moved back by the number of boards that await a retry
 	posts     atomic.Pointer[shownPosts]
 	published atomic.Pointer[published] // as saved
+	loadedAt  time.Time                 // for its monotonic reading
 	assigning sync.Mutex                // held by assignRows
 
 	spoolKeys       *spool.Keys

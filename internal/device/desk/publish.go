@@ -49,16 +49,23 @@ func MarkRestored(set records.Set) {
 	set[publishedRecord] = records.Encode(p)
 }
 
-// loadPublished allows for the original of a restored store. That may have built every block that has been due
-// until now, and its sources have then erased their keys for those issues.
 func (d *Desk) loadPublished(set records.Set) {
 	p := new(published)
 	set.Decode(publishedRecord, p) // if it is lost, some renewals fail, and their sources repeat them
-	if n := d.Network.Configuration(); p.Restored && n.HasTableSince(d.Clock.Round()) {
-		times := table.TimetableOf(n)
-		p.Built = max(p.Built, nextBuild(times, d.Clock.Now())-times.Rounds)
-	}
 	d.published.Store(p)
+	d.loadedAt = time.Now()
+}
+
+// lastBuilt allows for the original of a restored store. That may have built every block that was due before this one
+// was loaded, and its sources have then erased their keys for those issues. The answer is only as right as the clock is now.
+func (d *Desk) lastBuilt(p *published) uint64 {
+	n := d.Network.Configuration()
+	loaded := d.Clock.Now().Add(-time.Since(d.loadedAt))
+	if !p.Restored || !n.HasTableSince(d.Network.RoundAt(loaded)) {
+		return p.Built
+	}
+	times := table.TimetableOf(n)
+	return max(p.Built, nextBuild(times, loaded)-times.Rounds)
 }
 
 // nextBuild returns the first issue whose build is still to come.
@@ -113,7 +120,10 @@ func (d *Desk) assignRows(rows int) []*contact.Contact {
 	sources := d.Inbox.Sources()
 	room := min(len(sources), table.Capacity(rows))
 	p := d.published.Load()
-	state := contact.Publishing{Listed: rows > 0, Rowless: map[contact.ID]bool{}, Built: p.Built}
+	state := contact.Publishing{Listed: rows > 0, Rowless: map[contact.ID]bool{}, Built: d.lastBuilt(p)}
+	if p.Restored && !d.Clock.Agrees() {
+		state.Built = convo.UnknownIssue
+	}
 	if d.listedSince(p.Uploaded) {
 		state.Uploaded = p.Uploaded
 	}
@@ -133,33 +143,35 @@ func (d *Desk) assignRows(rows int) []*contact.Contact {
 // Publish builds and uploads the desk's blocks until ctx ends.
 func (d *Desk) Publish(ctx context.Context, slots quiet.Slots, servers *lookup.Client) {
 	n := d.Network.Configuration()
+	now := d.Clock.Now()
 	d.publishAfterRestart(ctx, slots, servers)
 	for ctx.Err() == nil {
 		times := table.TimetableOf(n)
-		issue := nextBuild(times, d.Clock.Now())
-		wait := times.Build(issue).Sub(d.Clock.Now())
-		due := wait < 2*n.Period
-		if !due {
-			wait = n.Period // no longer, because the clock or the edition may change
-		}
-		if !sleep.For(ctx, wait) {
-			return
-		}
-
+		issue := nextBuild(times, now)
+		sleep.Until(ctx, d.Clock.Now, times.Build(issue), n.Period) // no longer, because the edition may change
 		slots.Await(ctx)
 		d.AssignRows()
-		if !due {
-			continue
+
+		now = d.Clock.Now()
+		switch next := nextBuild(times, now); {
+		case ctx.Err() != nil, next == issue:
+		case next == issue+times.Rounds:
+			d.publishIfListed(ctx, slots, servers, issue)
+		default: // the clock has been set, or the machine has slept
+			d.publishAfterRestart(ctx, slots, servers)
 		}
-		var err error
-		if listed, ok := n.At(issue).Desk(d.Key()); ok {
-			err = d.publish(ctx, slots, servers, issue, listed.Rows)
-		} else {
-			d.eraseOldOffers()
-		}
-		if ctx.Err() == nil {
-			d.notePublishing(err)
-		}
+	}
+}
+
+func (d *Desk) publishIfListed(ctx context.Context, slots quiet.Slots, servers *lookup.Client, issue uint64) {
+	var err error
+	if listed, ok := d.Network.Configuration().At(issue).Desk(d.Key()); ok {
+		err = d.publish(ctx, slots, servers, issue, listed.Rows)
+	} else {
+		d.eraseOldOffers()
+	}
+	if ctx.Err() == nil {
+		d.notePublishing(err)
 	}
 }
 
@@ -170,7 +182,7 @@ func (d *Desk) notePublishing(err error) {
 	d.Changed()
 }
 
-// publishAfterRestart makes the upload that a restart has interrupted, or reports that it was missed.
+// publishAfterRestart makes the upload that a restart or a jump of the clock has interrupted, or reports that it was missed.
 // A desk that had not built the block before either was out of service, as its user knows.
 func (d *Desk) publishAfterRestart(ctx context.Context, slots quiet.Slots, servers *lookup.Client) {
 	n := d.Network.Configuration()
@@ -182,7 +194,7 @@ func (d *Desk) publishAfterRestart(ctx context.Context, slots quiet.Slots, serve
 		return
 	}
 
-	inTime := func() bool { return d.Clock.Now().Before(times.UploadEnds(issue)) }
+	inTime := func() bool { return d.latestIssue() == issue && d.Clock.Now().Before(times.UploadEnds(issue)) }
 	mayBuild := p.Built < issue || p.Unsent
 	for mayBuild && inTime() && !d.Clock.Agrees() && sleep.For(ctx, n.Period/10) {
 	}
@@ -192,6 +204,8 @@ func (d *Desk) publishAfterRestart(ctx context.Context, slots quiet.Slots, serve
 		err = d.publish(ctx, slots, servers, issue, listed.Rows)
 	} else if p.Built != 0 && p.Built+times.Rounds >= issue {
 		err = lookup.ErrLate
+	} else {
+		return
 	}
 	if ctx.Err() == nil {
 		d.notePublishing(err)
@@ -208,7 +222,7 @@ func (d *Desk) eraseOldOffers() {
 }
 
 func (d *Desk) publish(ctx context.Context, slots quiet.Slots, servers *lookup.Client, issue uint64, rows int) error {
-	if !d.Clock.Agrees() {
+	if !d.Clock.Agrees() || d.latestIssue() < issue { // in this order, in case the clock is set back between the two
 		return errDateUnconfirmed
 	}
 	block, err := d.Build(issue, rows, func() { slots.Await(ctx) })
@@ -217,8 +231,8 @@ func (d *Desk) publish(ctx context.Context, slots quiet.Slots, servers *lookup.C
 	}
 
 	times := table.TimetableOf(d.Network.Configuration())
-	if !sleep.For(ctx, times.Upload(issue).Sub(d.Clock.Now())) {
-		return ctx.Err()
+	if !sleep.Until(ctx, d.Clock.Now, times.Upload(issue), times.Begins(issue).Sub(times.Build(issue))) {
+		return cmp.Or(ctx.Err(), errDateUnconfirmed)
 	}
 	p := *d.published.Load()
 	p.Unsent = false
@@ -240,8 +254,9 @@ func (d *Desk) publish(ctx context.Context, slots quiet.Slots, servers *lookup.C
 // that has read one block could not open an answer that only the other has.
 func (d *Desk) Build(issue uint64, rows int, pace func()) (*table.Block, error) {
 	p := *d.published.Load()
-	previous := min(p.Built, issue-1) // a restore goes by the machine's clock
-	if p.Built == issue && !p.Unsent {
+	built := d.lastBuilt(&p)
+	previous := min(built, issue-1) // an earlier version may have saved an issue from a fast clock
+	if built == issue && !p.Unsent {
 		return nil, errors.New("this store, or the one that it was restored from, has built the block already")
 	}
 	b := convo.Build{Issue: issue}

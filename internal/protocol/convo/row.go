@@ -46,8 +46,12 @@ func (o *outbox) wanted() (list []*outgoing) {
 	return list
 }
 
+// UnknownIssue is the argument of Prepare for a desk that cannot tell yet which blocks have been built. It is after every real issue.
+const UnknownIssue = 1<<depth - 2
+
 // Prepare gives a desk's queued texts their places in the row. Call it before every save of a contact that has a row.
-// Built is the latest issue whose block may be made from an earlier state of c. It changes c.
+// Built is the latest issue whose block may be made from an earlier state of c. A text that was sealed for a later
+// issue than the next is sealed again, since no source can have opened it. It changes c.
 func (c *Conversation) Prepare(built uint64) {
 	s := &c.s
 	g := s.Generations.sending()
@@ -57,9 +61,10 @@ func (c *Conversation) Prepare(built uint64) {
 	s.HasRow = true
 
 	var waiting []*outgoing
+	round := max(built+1, g.Down.From)
 	tag, room, places := g.tag(), entryRoom, maxEntries
 	for _, r := range s.Out.wanted() {
-		if r.Entry.Round != 0 && r.Entry.Generation == tag {
+		if r.Entry.Round != 0 && r.Entry.Round <= round && r.Entry.Generation == tag {
 			room -= entryOverhead + r.size()
 			places--
 		} else if !s.needsLine(r) {
@@ -68,7 +73,6 @@ func (c *Conversation) Prepare(built uint64) {
 		}
 	}
 
-	round := max(built+1, g.Down.From)
 	var anyWaits, shortWaits bool // as on a line, only a short text may overtake, and only a long one
 	for _, r := range waiting {
 		short := r.channel() == 0
