@@ -62,6 +62,17 @@ func (s *Session) noteStatement(now time.Time, gateway int, statement *wire.Stat
 	}
 }
 
+// noteLag keeps the session's share of the Network's Lagging. The caller must hold s.mu.
+func (s *Session) noteLag(lags bool) {
+	lags = lags && s.cfg.Files != nil && !s.ended
+	if lags && !s.lags {
+		s.cfg.Net.Lagging.Add(1)
+	} else if s.lags && !lags {
+		s.cfg.Net.Lagging.Add(-1)
+	}
+	s.lags = lags
+}
+
 // fetchFiles carries out a Fetch.
 func (s *Session) fetchFiles(ctx context.Context, a core.Action) {
 	if s.cfg.Files == nil {

@@ -33,6 +33,8 @@ type Network struct {
 
 	// Told is empty on a server, which has the signed revocations instead; see Revoke.
 	Told ToldRevocations
+	// Lagging counts a client's lines that have been told of a later edition than Newest, and are about to fetch it.
+	Lagging atomic.Int32
 
 	roots [onion.Positions]*x509.Certificate
 	trust trust

@@ -12,6 +12,8 @@ const (
 	maxFetchPeriods = 20
 	// maxEditionLag is how many editions a gateway is taken to lag by. Any other low byte names a later edition.
 	maxEditionLag = 8
+	// awaitedFetches is how many fetches may fail before Lags stops believing the Answers. The second is inside TLS.
+	awaitedFetches = 2
 )
 
 type files struct {
@@ -20,16 +22,24 @@ type files struct {
 	nextFetch          uint16
 	namedBy, lastFetch witness // the gateway that last named a lacking edition, and the one that was last asked
 	fetches            uint8   // since one brought a newer edition, or the list that was wanted
+	named              uint8   // the low byte of the edition in the latest Answer
 	wantsList          bool
 	fetching           bool
 }
 
 // noteEdition takes the edition of an Answer. While a network seems to be in its first, a run's fetch can wait.
 func (m *Machine) noteEdition(low uint8, gateway uint16) {
+	m.named = low
 	if (m.fetched != 0 && uint8(m.fetched)-low > maxEditionLag) || (m.fetched == 0 && low != 1) {
 		m.namedBy = witness(gateway + 1)
 		m.fetchSoon()
 	}
+}
+
+// Lags reports whether a fetch is about to bring an edition that is ahead of the stored one. Nothing that a gateway can see may depend on it.
+func (m *Machine) Lags(stored int) bool {
+	pending := m.fetching || m.fetchAt != never
+	return pending && m.fetches <= awaitedFetches && uint8(stored)-m.named > maxEditionLag
 }
 
 // Outdated reports that a gateway's Welcome has named a list of revoked gateways that the caller lacks.

@@ -292,6 +292,14 @@ func TestAClientFetchesEditionsUntilItHasTheOneThatGatewaysName(t *testing.T) {
 	if got := play(22, 3, 3) + play(1, 4, 4); got != 2 {
 		t.Errorf("%d fetches of two editions", got)
 	}
+
+	// A paid knock waits while the client lags, so an edition that never comes must soon stop counting.
+	if play(1, 5, 4); !c.Lags(4) || c.Lags(5) || c.Lags(6) {
+		t.Errorf("told of edition 5, it lags with 4: %v, with 5: %v, with 6: %v", c.Lags(4), c.Lags(5), c.Lags(6))
+	}
+	if play(4, 5, 4); c.Lags(4) {
+		t.Error("it still waits for an edition that is withheld")
+	}
 }
 
 // Promise: the hedged claim's time depends only on the clock, and no ticket is seen in two rounds.
