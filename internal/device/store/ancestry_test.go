@@ -222,8 +222,9 @@ func TestASnapshotBelievesNoOldMirror(t *testing.T) {
 		for _, name := range mirrorNames {
 			copyFile(t, old, dir, name)
 		}
-		if _, err := v.Snapshot(func(string) bool { return true }); !errors.Is(err, ErrDamaged) {
-			t.Errorf("with two old mirrors, the snapshot's error is %v", err)
+		snapshot, err = v.Snapshot(func(string) bool { return true })
+		if err != nil || !bytes.Equal(snapshot["message"], changed) || !bytes.Equal(snapshot["added"], secret) {
+			t.Errorf("with two old mirrors, the snapshot is %q (%v)", snapshot, err)
 		}
 	}
 }
