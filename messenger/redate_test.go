@@ -110,3 +110,26 @@ func TestACardsRecordGoesWithItsContact(t *testing.T) {
 		}
 	})
 }
+
+func TestAKnockWrittenWithTheClockWeeksBehindReachesTheDesk(t *testing.T) {
+	effort.SkipUnlessFull(t)
+	withFixtureOver(t, false, func(b fixture) {
+		desk, source := b.create(Options{Desk: "Desk"}), b.create(Options{})
+		card := must(desk.Card())
+		time.Sleep(40 * day)
+		source.clockError.Store(int64(-39 * day))
+		toDesk := must(source.Knock("", card))
+
+		source.reopen().start()
+		b.rounds(5)
+		if c := source.sees(toDesk); c.Knocks != 1 || c.Problem != "" {
+			b.Fatalf("%d knocks have left, with the problem %q", c.Knocks, c.Problem)
+		}
+		desk.start()
+		for deadline := time.Now().Add(day); len(desk.requests()) == 0; b.rounds(10) {
+			if time.Now().After(deadline) {
+				b.Fatal("the desk has no request")
+			}
+		}
+	})
+}

@@ -3,7 +3,10 @@ package convo
 // A knock keeps only the keys for the days around the one on which it was written, by a clock that
 // may have been weeks wrong. This file lets it choose again once the network has shown the date.
 
-import "crypto/mlkem"
+import (
+	"crypto/mlkem"
+	"errors"
+)
 
 // CardKeys are all of a card's public keys. They are too large to be part of a Conversation, and
 // are stored as JSON beside it. They hold no secret, and are never changed.
@@ -39,12 +42,22 @@ func (s *saved) tooLate(round uint64) bool {
 	return m != nil && m.Tip.sending() && round > m.Tip.Until && s.Tries == MaxTries && m.Tip.spent() == 0 && !m.Tip.Restored
 }
 
-// Redate makes a knock that is TooEarly, or a tip that is too late, as if it had been written in this round, from the keys of
+// outlivedKeys reports whether a round is after all the keys of a knock that has never left. Its clock may have been behind.
+func (s *saved) outlivedKeys(round uint64) bool {
+	m := s.Meeting
+	if m == nil || m.Desk == nil || s.Tries == 0 || s.Knocks > 0 || s.tipHeld() {
+		return false
+	}
+	_, err := m.Desk.at(round)
+	return errors.Is(err, ErrCardExpired)
+}
+
+// Redate makes a knock or a tip that is too early or too late as if it had been written in this round, from the keys of
 // the same card. The round before must have a Confirmed outcome. Redate does nothing once a knock
 // is on a board, since pieces of the tip may then have left. It changes c.
 func (c *Conversation) Redate(keys *CardKeys, round uint64) {
 	m := c.s.Meeting
-	if !(c.TooEarly(round) || c.s.tooLate(round)) || m.Posted || keys == nil || !keys.valid() {
+	if !(c.TooEarly(round) || c.s.tooLate(round) || c.s.outlivedKeys(round)) || m.Posted || keys == nil || !keys.valid() {
 		return
 	}
 	desk := keys.card()
