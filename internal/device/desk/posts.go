@@ -10,7 +10,6 @@ import (
 	"maps"
 	"math"
 	"slices"
-	"time"
 
 	"github.com/harborline/deaddrop/internal/device/contact"
 	"github.com/harborline/deaddrop/internal/device/desk/knocklog"
@@ -258,7 +257,11 @@ func (d *Desk) prunePosts() {
 // keepTending calls Tend once a round, until ctx ends.
 func (d *Desk) keepTending(ctx context.Context, slots quiet.Slots) {
 	n := d.Network
-	for sleep.For(ctx, time.Until(n.Deadline(n.RoundAt(time.Now())))+n.Period()/3) { // when the lines write least
+	for {
+		sleep.Until(ctx, d.Clock.Now, n.Deadline(d.Clock.Round()), n.Period())
+		if !sleep.For(ctx, n.Period()/3) { // then the lines write least
+			return
+		}
 		d.Tend(func() { slots.Await(ctx) })
 	}
 }
