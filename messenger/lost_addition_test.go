@@ -2,6 +2,7 @@ package messenger
 
 import (
 	"math"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -55,13 +56,16 @@ func TestASourceIsToldHowToPostALostAddition(t *testing.T) {
 
 		b.post("did you get it?")
 		b.comeBack()
-		if problem := b.source.sees(b.toDesk).Problem; problem != "" || !b.source.Messages(b.toDesk)[0].CanPost {
-			b.Errorf("after the renewal the addition is not offered, or the source is still told %q", problem)
+		if problem := b.source.sees(b.toDesk).Problem; !strings.HasPrefix(problem, "Something that you posted") || !b.source.Messages(b.toDesk)[0].CanPost {
+			b.Errorf("after the renewal the addition is not offered, or the source is told %q", problem)
 		}
 		check(b.source.Post(b.toDesk, number, must(b.source.PostCost(b.toDesk, number))))
 		b.until("the post ends", func() bool { return b.source.sees(b.toDesk).Offline.Posting == nil })
 		b.comeBack()
 		b.wantTexts(b.desk, b.toSource, "did you get it?", "an addition")
 		b.wantStates(b.source, b.toDesk, Delivered, Delivered)
+		if problem := b.source.sees(b.toDesk).Problem; problem != "" {
+			b.Errorf("the desk has everything, and the source is still told %q", problem)
+		}
 	})
 }

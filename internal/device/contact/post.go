@@ -157,7 +157,7 @@ func (c *Contact) explainLostText(s *Snapshot) (advice string) {
 		} else if errors.Is(err, convo.ErrRenewFirst) {
 			return "The desk has answered without confirming something that you added to your tip, so it may lack it. Post any other message, which renews your keys. " +
 				"If the addition is still queued after the desk's next answer or receipt, post it too."
-		} else if !s.Present(c.env.Clock.Round()) { // or else the line carries it
+		} else if err == nil && !s.Present(c.env.Clock.Round()) { // or else the line carries it
 			advice = postLost
 		}
 	}
