@@ -19,7 +19,11 @@ func (v *Store) KeepSlack() {
 }
 
 // Urgently calls write. Meanwhile a Put of the named record takes pages from the slack, if there are no others.
+// The store may be nil, for a messenger that keeps its records in a vault.
 func (v *Store) Urgently(name string, write func() error) error {
+	if v == nil {
+		return write()
+	}
 	r := v.record(name)
 	r.urgent.Add(1)
 	defer r.urgent.Add(-1)
