@@ -50,7 +50,7 @@ func (v *slowVault) Exchange(call []byte) []byte {
 	return v.Vault.Exchange(call)
 }
 
-// Promise: a source who unlocks, tips, reads the answer and writes back has a reader's traffic, and a reader's writes.
+// Promise: a source who unlocks, tips, reads the answer, writes back and returns has a reader's traffic, and a reader's writes.
 func TestASourceLooksLikeAReader(t *testing.T) {
 	effort.SkipUnlessFull(t)
 	for name, p := range map[string]path{"over TLS": overTLS, "by datagram with loss": {datagrams: true, loss: 0.2}} {
@@ -104,7 +104,7 @@ func compareWithAReader(t *testing.T, p path, leak func(*user, *tappedStorage)) 
 
 		storage := [2]*tappedStorage{{writes: user{fixture: b}}, {writes: user{fixture: b}}}
 		link, r := b.runReader(storage[0])
-		plainLink, _ := b.runReader(storage[1])
+		plainLink, plainReader := b.runReader(storage[1])
 		until("a round", func() bool { return r.Status().Rounds > 0 })
 
 		v := nt.Must(messenger.CreateVault(r.Handover(), passphrase))
@@ -127,9 +127,17 @@ func compareWithAReader(t *testing.T, p path, leak func(*user, *tappedStorage)) 
 		until("the post", func() bool {
 			return slices.ContainsFunc(desk.Messages(toSource), func(m messenger.Message) bool { return m.Text == "more" })
 		})
+		r.Stop()
+		plainReader.Stop()
 
-		source = [2][]observation{link.seen(), storage[0].writes.seen()}
-		plain = [2][]observation{plainLink.seen(), storage[1].writes.seen()}
+		// Both come back, and the vault stays locked. The site's own comparison leaves out a visit's first rounds.
+		b.after(round + issueRounds)
+		laterLink, _ := b.runReader(storage[0])
+		laterPlainLink, _ := b.runReader(storage[1])
+		b.after(round + issueRounds + 6)
+
+		source = [2][]observation{slices.Concat(link.seen(), laterLink.seen()), storage[0].writes.seen()}
+		plain = [2][]observation{slices.Concat(plainLink.seen(), laterPlainLink.seen()), storage[1].writes.seen()}
 	})
 	return source, plain
 }
