@@ -126,3 +126,59 @@ Six promises have other words than at 6c501405. None is weaker, so nothing was r
 | P62 | It lost two sentences that let hidden text stay in stores and backups. | It is stronger. Backups now keep it, and stores do not (bug 43). |
 | P85 | It lost the exception for two gateways. | `core.believes` lost that exception too. As at 6c501405, it believes a network's only gateway, and counts a refusal as a second gateway's word. |
 | P97 | "Tips" became "ordinary tips". | Every tip of 6c501405 is an ordinary one. A file sends no piece under the first keys, so it is covered after a brief tip too. P114 has what a brief tip gives up. |
+
+## The changes after 358ee502
+
+This review is by an independent reviewer, a model, which wrote none of the changes. A verdict rests on reading unless it names a run. The reviewer's own three changes only add demands.
+
+### The simulator's excuse for a late client
+
+405396e6 excuses a client that is later than 15 s if the simulator has spoiled four of its requests ([bug 834](bugs/bug-834-a-long-wait-after-lost-claims.md)). The old check was wrong, since no timetable meets a limit against random loss.
+**The new one was weaker.** Its twin in `core` shows that a client sends further claims, but not that a gateway answers them, or that the client takes the answers.
+
+`sim.TestAClientThatLosesManyOutcomesStillMeetsTheLimit` now loses every outcome for 11 s after a deadline, or for 9 s with a dead gateway, and excuses nobody. It passed 40 runs of 40, and its latest reply came after 13.03 s.
+We planted four faults, and ran each once through the 112 committed schedules that are tolerable and lose 10%.
+
+| planted fault | late clients, which the old check refused | of those, now excused | schedules that fail, on any check | the new test |
+|---|--:|--:|--:|---|
+| A gateway answers only the first claim for an onion. | 2 | 1 | 77 | fails |
+| It answers only the first two. | 0 | 0 | 19 | fails |
+| It ignores claims from 9 to 16 s after the deadline. | 0 | 0 | 0 | fails |
+| A client ignores outcomes from its fifth claim until half a period has passed. | 10 | 2 | 4 | fails |
+
+So the excuse hid 3 of 12 late clients, but no whole fault. With the new test, the checks catch each of these faults without luck, and one that the old check missed.
+
+### Other tests that failed by chance
+
+| test | verdict |
+|---|---|
+| `table.TestRealServersOutlastALostZoneAnEmptyDiskAndARevocation` (2997a5a4) | It is stricter, since a read must show the confirmed block. `Upload` fails only when its window ends, so no issue gets two blocks. The test now always begins with an upload that has 100 ms, and accepts any result of that. |
+| `messenger.TestADeskHearsSourcesThatHoldNoLine` (8abb3169) | It is as strict, and fails sooner if a post gives up. It passed our one run. Many aborted rounds can still fail it. |
+
+### Tests that had been loosened, or never reviewed
+
+| test | verdict |
+|---|---|
+| The site's comparison of a reader and a source | Keeping a visit within one issue is fair, and `observer.TestASourceLooksLikeAReader` compares reads across issues. **Leaving out the first five rounds left a gap:** no test compared the start of a visit with a used vault. A reader that began 50 ms later with one passed the observer's tests of readers. That test now has a second visit, and fails on it. The browser's own part of those rounds is still not compared. Its limit of 2 ms can still be missed by chance, and CI does not run it. |
+| `privacy.TestLinksAndLogsAreAlikeWhoeverTalks` | **It is still weaker.** We planted an excused warning that an upload causes, and the second network failed on it. But a warning that comes in only a share p of the runs is caught in p² of them. Only a fake clock could tell it from a stall. |
+| `sim.TestAWorkerThatCannotCallSaysSoWithinThreeSeconds` | It loses only the time before the first roll call, as found above. A hundred faults at other phases took 1.8 to 2.7 s. That is near the limit, so we added no more faults to the test. |
+| `e2e.TestAReplyIsKeptForADay` | It is as strict. Only the set-up is retried, and the promise begins after that. |
+| The two tests of the gateways' old estimate | They do have successors, which are named above. |
+| The 14 changes under load, without `--timed` | **They are still weaker,** and we planted nothing. A fault that only TLS, etcd or real signals show, and that costs up to a quarter of the replies, passes CI as "late". A slow host has cost [up to 15%](twins.md), so we found no much tighter limit that is safe. Only `.ci/run --timed` on an idle machine demands all. |
+
+### Tests that followed the product
+
+| test | verdict |
+|---|---|
+| `e2e.TestNodeSaysWhyItCannotStart`, and the tests of old boards and ledgers | They are as strict for the one old format that is still recognised, that of 4cd39cd. Every release since cadb7796 writes `pages3` and `v4-from-N`. Files of the other old formats are no longer refused. |
+| `sizing.TestPlansAgreeWithTheRuns` | It follows [the new figures](sizing.md), each of which asks for more machines, and has three demands in place of one. It no longer checks position 1's spares, and checks position 3's. |
+| The two tests of nodes of an earlier release, and `TestTheRunnableThreadsAreReadFromTheLoadAverage` | The code that they tested is deleted. A caller of another protocol must still get no answer. |
+| `TestOneGatewayCannotHideABoardThatSeemsADayOld`, and the other tests of a board's day | They have the same demands after a week. `TestASignedExpiryHidesNoBoardOfTheLastWeek` covers the days between. |
+| `TestAPostedTipsTimeIsCloseUnderAShortRetention`, `TestATipIsKeptOnlyAsLongAsItsShortestLivedPiece`, and the expected failure on retention | A short retention no longer shortens a board's life. `TestAShortRetentionTakesNoTimeFromATip` and `gateway.TestABoardIsKeptForAWeekOrOnAFullDiskForADay` demand that. |
+| `messenger.TestWithheldKeysCannotHideTheTimeThatADeskWasStopped`, and the tests of withheld boards | **They allow more, because the product does.** A desk that was stopped must have erased its first key after nine days, where it was three, since it now keeps keys to catch up. A desk that was running has the old limit. |
+| The tests of `client` and `reader` that restart a line | They expect it to skip the round in which it starts. Their other demands are the same. |
+| `extract.TestOnlyAPageWithoutShadesIsSentInBlackAndWhite` | It demanded a JPEG for pale print and for a photograph, and now demands their pixels in whatever format. It failed when we made the converter drop the colours. |
+| `extract.TestBugExactlyWhatALayoutWouldShowIsSent` | Four of its five cases became ordinary tests. The Hebrew one now accepts that the whole cell is left out, so nothing tracks that its visible words are not sent. |
+| `messenger.TestARestrictedConversationDoesNotExistForOthers`, and the tests of reconnections | A request is now hidden from colleagues while its tip arrives, so the first ends its tips beforehand. The others are stricter. |
+
+We read the other changes to existing tests up to a7b6a3ab, and found no weaker assertion.
