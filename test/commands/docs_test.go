@@ -3,12 +3,14 @@
 package commands
 
 import (
+	"fmt"
 	"os"
 	"reflect"
 	"strings"
 	"testing"
 
 	"github.com/harborline/deaddrop/internal/ops/operator"
+	"github.com/harborline/deaddrop/internal/protocol/wire"
 	"github.com/harborline/deaddrop/internal/server/config"
 	"github.com/harborline/deaddrop/messenger"
 )
@@ -48,5 +50,12 @@ func TestTheManualsProxyLogsNothing(t *testing.T) {
 		if !strings.Contains(forTheServer, "\n"+line+"\n") {
 			t.Errorf("the nginx block lacks %q", line)
 		}
+	}
+}
+
+func TestTheManualsFirewallPassesEveryRequest(t *testing.T) {
+	want := fmt.Sprintf("only %d, %d, %d, %d or %d bytes", wire.ShortDatagram, wire.LongDatagram4, wire.LongDatagram6, wire.KeyQuerySize, wire.HelloSize)
+	if !strings.Contains(strings.ReplaceAll(string(checked(os.ReadFile("../../docs/alerts.md"))), " 1,", " 1"), want) {
+		t.Errorf("docs/alerts.md does not say that clients send %s", want)
 	}
 }
