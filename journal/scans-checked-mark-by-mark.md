@@ -19,7 +19,7 @@ A wrong guess is nearly harmless in the third, so its check can be strict.
 1. A *mark* is a connected set of pixels that differ from the paper's median colour by 10 levels more than its grain.
 2. Black and white gets a pixel wrong if it turns a colour, or the inside of a grey area, black. It also does if it turns a pixel white that is darker than is usual on this page at that distance from ink. So blur and JPEG's ringing need no settings.
 3. A mark with 8 wrong pixels keeps its colours, and so does a speck beside it, which may be a decimal point. If the print is coarse or faded, every mark keeps its shades.
-4. An area without strong edges gets its mean colour, and whatever is darker than 30% is black. That erases faint print under a marker. Yellow specks are removed first of all.
+4. An area without strong edges gets its mean colour, and whatever is darker than 30% is black. That erases faint print under a marker. [A dark ground](bugs/bug-937-print-under-a-coloured-marker.md) loses all its dark print, and [yellow specks](bugs/bug-938-tracking-dots-in-a-jpeg.md) are removed first of all.
 5. If that would flatten the shades of 0.5% of the picture, or if it has a photograph, it goes as the large JPEG, with its dark markers blackened.
 6. If a typical letter would have under 6.4 pixels, the page gets enough for 7.5. If no form within 256 KiB gives it 5.7, or all that the picture has, the picture is refused.
 
@@ -52,6 +52,6 @@ All of these pages were drawn by programs, and the rules were adjusted on them. 
 
 ## What is left
 
-- Contrast alone tells a marker from a highlight. Print that has 77 levels of it under a dark marker, or 40 under a light one, is sent as it looks. Fainter print or pencil inside a highlight is erased. The source's own black box is the safe way to hide something.
+- Contrast alone tells a light marker from a highlight. Print that has 40 levels of it is sent as it looks. Fainter print or pencil inside a highlight is erased. The source's own black box is the safe way to hide something.
 - A mark within the paper's grain is lost, such as a watermark of 5% grey in a noisy scan.
 - The middle of a large pale area can be taken for paper, and arrives white inside a border of its colour.

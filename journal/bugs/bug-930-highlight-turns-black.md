@@ -12,4 +12,6 @@
 
 **Tests.** `extract.TestPagesThatDifferVisiblyAreSentAsDifferentPictures`. `extract.TestFaintPrintUnderAMarkerAndTrackingDotsAreNotSent` shows that the colours bring out nothing else.
 
-**Cost.** A page with such a mark is a sixth larger or more. Print that has a contrast of 77 levels under a dark marker, or 40 under a light one, now arrives as it looks.
+**Cost.** A page with such a mark is a sixth larger or more. Print that has a contrast of 40 levels under a light marker now arrives as it looks.
+
+An independent tester, a model, then tried print on 17 bands of colour, and under 20 markers. Highlights arrived legible, but so did names under dark colours ([bug 937](bug-937-print-under-a-coloured-marker.md)), and a dark photograph was lost ([bug 939](bug-939-dark-photograph-turns-black.md)).

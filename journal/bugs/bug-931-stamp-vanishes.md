@@ -13,3 +13,5 @@
 **Tests.** `extract.TestPagesThatDifferVisiblyAreSentAsDifferentPictures` and `extract.TestOnlyAPageWithoutShadesIsSentInBlackAndWhite`.
 
 **Cost.** Visible dirt and shadows are sent too, and so is a pale watermark that names the source, which the preview shows. A mark within the grain of the paper is still lost.
+
+An independent tester, a model, then tried pale print, and a stamp on a noisy JPEG. They arrived, but so did tracking dots ([bug 938](bug-938-tracking-dots-in-a-jpeg.md)) and print under correction tape ([bug 940](bug-940-print-under-correction-tape.md)).

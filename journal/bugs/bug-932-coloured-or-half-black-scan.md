@@ -13,3 +13,5 @@
 **Tests.** `extract.TestAPagesAmountsAreLegibleUnlessItIsRefused` and `extract.TestAPartOfAPageCostsNoMoreThanAllOfIt`.
 
 **Cost.** None was measured. The yellow page has 36 KB, where the illegible one had 45 KB.
+
+An independent tester, a model, then tried drawn photographs with shadows, skew and warm light, in which Tesseract read no fewer amounts than from the last release. In 12 pairs of pages, what was under a box changed no byte.

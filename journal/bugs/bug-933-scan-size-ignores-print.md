@@ -13,3 +13,5 @@
 **Tests.** `extract.TestAPagesAmountsAreLegibleUnlessItIsRefused`, `extract.TestAPartOfAPageCostsNoMoreThanAllOfIt`, `extract.TestPrintThatFitsNoSizeIsRefused` and `web.TestAnIllegiblePictureIsShownAndSentOnlyOnceItIsCropped`.
 
 **Cost.** A page in print below 10 points is larger than before. The cropped page has 45 KB, because it keeps more pixels to the inch than the whole one.
+
+An independent tester, a model, then tried pictures from 1 pixel to 60 million, which took up to 10.5 s and 1,153 MB. Three sheets of tiny print were rightly refused. A strip of 1,400 by 40,000 pixels is not taken for text, and still goes illegible.

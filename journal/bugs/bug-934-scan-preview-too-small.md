@@ -13,3 +13,5 @@
 **Tests.** `web.TestThePageChoosesBlackAndWhiteForAScan`.
 
 **Cost.** The dialog has to be scrolled to reach its button.
+
+An independent tester, a model, then tried only reading the change, and found no fault. It did not open the page in a browser.

@@ -13,3 +13,5 @@
 **Tests.** `extract.TestAPictureOfAPagesSizeLeavesAMark`.
 
 **Cost.** A large photograph or background is called a scanned page too. None of 225 files made from LibreOffice's templates got the mark.
+
+An independent tester, a model, then tried scans in the body and in a table of a DOCX, an ODT and an RTF file, and each left its mark. A picture of 16 by 9 cm is below the limit, and leaves none.

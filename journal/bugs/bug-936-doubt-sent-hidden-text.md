@@ -39,3 +39,5 @@ LibreOffice 7.4 also saved cells and boxes that were about as full as they could
 | generated sheets with fitted columns or rows, as ODS and XLSX | 32 | 0 | 5 | 0 | 0 |
 
 Of the refused files, 39 are templates with no text. The five sheets lose a part or all of 10 cells. The rules were adjusted on these same files, and no file from Word or Excel was available.
+
+An independent tester, a model, then tried 15 narrow cells of an XLSX file in four scripts, and an overfull box in three formats. No hidden word was sent, and a letter with pictures in its header and footer kept all 90 lines.

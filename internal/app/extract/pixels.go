@@ -43,6 +43,10 @@ func each[From, To any](pixels []From, f func(From) To) []To {
 	return result
 }
 
+func channelOf(pixels []color.RGBA, channel int) []uint8 {
+	return each(pixels, func(c color.RGBA) uint8 { return [...]uint8{c.R, c.G, c.B}[channel] })
+}
+
 func count(region []int, set []bool) (n int) {
 	for _, i := range region {
 		if set[i] {
@@ -99,6 +103,19 @@ func (g grid) beside(i, dx, dy int) int {
 	return min(max(i/g.width+dy, 0), g.height-1)*g.width + min(max(i%g.width+dx, 0), g.width-1)
 }
 
+// square yields the pixels around one.
+func (g grid) square(centre, reach int) iter.Seq[int] {
+	return func(yield func(int) bool) {
+		for dy := -reach; dy <= reach; dy++ {
+			for dx := -reach; dx <= reach; dx++ {
+				if !yield(g.beside(centre, dx, dy)) {
+					return
+				}
+			}
+		}
+	}
+}
+
 // spread gives each pixel the greatest level in a square around it (a dilation).
 func (g grid) spread(levels []uint8, reach int) []uint8 {
 	across := slices.Clone(levels)
@@ -124,7 +141,7 @@ func (g grid) contrastOf(pixels []color.RGBA) (contrast, brightest []uint8) {
 	contrast = make([]uint8, len(pixels))
 	brightest = make([]uint8, len(pixels))
 	for channel := range 3 {
-		levels := each(pixels, func(c color.RGBA) uint8 { return [...]uint8{c.R, c.G, c.B}[channel] })
+		levels := channelOf(pixels, channel)
 		depths := g.spread(each(levels, invert), edgeReach)
 		for i, top := range g.spread(levels, edgeReach) {
 			contrast[i] = max(contrast[i], top-invert(depths[i]))

@@ -5,8 +5,7 @@ package extract
 // cannot put one digit in place of another.
 //
 // Each connected mark on the paper is then compared with its black-and-white form, and keeps its colours if
-// that form loses or merges a stroke. So a doubt costs a few bytes, and no evidence. Two things are removed on
-// purpose, because they can expose a source: faint print under a marker, and a printer's tracking dots.
+// that form loses or merges a stroke. So a doubt costs a few bytes, and no evidence.
 // See journal/scans-in-black-and-white.md.
 
 import (
@@ -30,7 +29,6 @@ const (
 	paperCell = 32 // the side of the squares in which the paper's brightness is measured
 	edgeReach = 2  // how far from a pixel its contrast is measured
 	haloReach = 5  // how far blur and compression can darken the paper around ink
-	dotReach  = 4  // more than a tracking dot is wide
 	speck     = 8  // a difference in fewer pixels is no stroke
 )
 
@@ -48,11 +46,15 @@ type scan struct {
 
 	edges     int // where ink meets paper, and the picture has a strong edge
 	weakEdges int // where it has none, as in a photograph
+
+	markers    []marker
+	darkShades int // the most pixels that one of those has in broad shades
 }
 
-func newScan(picture *image.RGBA) *scan {
+// newScan takes the size of a typical letter in the picture, in pixels.
+func newScan(picture *image.RGBA, letter float64) *scan {
 	s := &scan{grid: grid{picture.Rect.Dx(), picture.Rect.Dy()}, lit: pixelsOf(picture, 1)}
-	s.removeTrackingDots()
+	s.removeTrackingDots(letter)
 	levels := each(s.lit, luma)
 	s.ink = make([]bool, len(levels))
 	hue := medianOf(s.lit)
@@ -87,6 +89,7 @@ func newScan(picture *image.RGBA) *scan {
 			s.ground++
 		}
 	}
+	s.findMarkers(pixelsOf(picture, 1))
 	return s
 }
 
@@ -124,24 +127,6 @@ func (s *scan) isFaded() bool {
 		}
 	}
 	return levels.quantile(0.1) > 100
-}
-
-// removeTrackingDots takes the yellow out of each bright pixel that has more of it than a whole ring around it.
-func (s *scan) removeTrackingDots() {
-	yellow := each(s.lit, func(c color.RGBA) int16 { return int16(min(c.R, c.G)) - int16(c.B) })
-	for i, c := range s.lit {
-		if max(c.R, c.G) < 128 {
-			continue
-		}
-		around := int16(-255)
-		for step := -dotReach; step <= dotReach && around+visible*2 < yellow[i]; step++ {
-			around = max(around, yellow[s.beside(i, step, -dotReach)], yellow[s.beside(i, step, dotReach)],
-				yellow[s.beside(i, -dotReach, step)], yellow[s.beside(i, dotReach, step)])
-		}
-		if around+visible*2 < yellow[i] {
-			s.lit[i].B = uint8(min(255, int16(c.B)+yellow[i]-around))
-		}
-	}
 }
 
 // grain measures the noise of the paper, in small squares of which a quarter at least are taken to be blank.
@@ -220,7 +205,7 @@ func (s *scan) needColours(marked []bool, blank uint8, frail bool) []bool {
 // page draws the picture in black and white, except for the marks that need their colours. All do if the print is frail.
 // It returns nil if that would falsify the picture's shades.
 func (s *scan) page(frail bool) *image.Paletted {
-	if s.hasPhotograph() || s.isDark() {
+	if s.hasPhotograph() || s.hasDarkPhotograph() || s.isDark() {
 		return nil
 	}
 	page := image.NewPaletted(image.Rect(0, 0, s.width, s.height), color.Palette{color.RGBA{255, 255, 255, 255}, blackInk})
@@ -265,6 +250,7 @@ func (s *scan) page(frail bool) *image.Paletted {
 			page.Pix[i] = paletteIndex(page, c, min(s.stain[i]/2, strongEdge*3/4))
 		}
 	}
+	s.coverMarkers(page)
 	return page
 }
 
@@ -285,19 +271,4 @@ func paletteIndex(page *image.Paletted, c color.RGBA, tolerance uint8) uint8 {
 		best = len(page.Palette) - 1
 	}
 	return uint8(best)
-}
-
-// blackenMarkers erases the faint print in each area that is nearly black throughout, before a JPEG can keep it.
-func (s *scan) blackenMarkers(picture *image.RGBA) {
-	if s.isDark() {
-		return
-	}
-	dark := each(s.lit, func(c color.RGBA) bool { return brightness(c) < blackBelow })
-	for area := range s.regions(s.flat) {
-		if count(area, dark) > len(area)*9/10 {
-			for _, i := range area {
-				picture.SetRGBA(i%s.width, i/s.width, blackInk)
-			}
-		}
-	}
 }

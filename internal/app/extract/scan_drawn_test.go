@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"image"
 	"image/color"
+	"image/jpeg"
 	"math/rand/v2"
 	"strings"
 	"testing"
@@ -20,6 +21,8 @@ import (
 	"golang.org/x/image/font/gofont/goregular"
 	"golang.org/x/image/font/opentype"
 	fixedpoint "golang.org/x/image/math/fixed"
+
+	"github.com/harborline/deaddrop/internal/lab/knownbug"
 )
 
 var drawnPages = flag.Int("pages", 6, "how many pages to draw")
@@ -231,6 +234,96 @@ func TestFaintPrintUnderAMarkerAndTrackingDotsAreNotSent(t *testing.T) {
 		}).sent(t, Options{})
 		if !bytes.Equal(f.Data, p.sent(t, Options{}).Data) {
 			t.Errorf("tracking dots change the %s page", name)
+		}
+	}
+}
+
+// named returns what is sent of a page on which a name shows through a cover.
+func (p *drawnPage) named(t *testing.T, name string, cover, print color.Color) File {
+	return p.with(func(p *drawnPage) {
+		p.fill(40, 340, 120, 24, cover)
+		p.print(50, 356, 11, name, print)
+	}).sent(t, Options{})
+}
+
+func TestPrintUnderADarkMarkerOfAnyColourIsNotSent(t *testing.T) {
+	p := newDrawnPage(150, 300, 420, 11, paperWhite)
+	r := rand.New(rand.NewPCG(1, 2))
+	markers := []color.RGBA{{25, 25, 100, 255}, {30, 40, 130, 255}, {160, 25, 30, 255}, {110, 110, 110, 255}}
+	for len(markers) < 10 {
+		if c := anyColour(r, 0); brightness(c) < 120 {
+			markers = append(markers, c)
+		}
+	}
+	for _, marker := range markers {
+		if levels := levelsOf(t, p.named(t, "Maria Lopez", marker, color.Black), p.area(48, 346, 100, 12)); levels > 1 {
+			t.Errorf("a marker in %v has %d levels", marker, levels)
+		}
+	}
+	if levelsOf(t, p.named(t, "Total", markers[0], color.White), p.area(48, 346, 100, 12)) == 1 {
+		t.Error("a white heading on a dark band is erased")
+	}
+}
+
+func TestBugPrintUnderCorrectionTapeIsNotSent(t *testing.T) {
+	if knownbug.Fails(t, "shows through") {
+		return
+	}
+	p := newDrawnPage(150, 300, 420, 11, paperWhite)
+	if levelsOf(t, p.named(t, "Maria Lopez", color.White, color.Gray{225}), p.area(48, 346, 100, 12)) > 1 {
+		t.Error("the name shows through")
+	}
+}
+
+func TestTrackingDotsOfAnySizeInAJPEGAreNotSent(t *testing.T) {
+	for _, c := range []struct{ dpi, dot int }{{200, 2}, {300, 3}, {600, 4}, {600, 7}} {
+		p := newDrawnPage(c.dpi, 170, 170, 11, paperWhite)
+		r := rand.New(rand.NewPCG(1, 2))
+		pitch := c.dpi / 25 // a millimetre
+		for range 100 {
+			at := p.area(20, 110, 1, 1).Min.Add(image.Pt(r.IntN(40), r.IntN(15)).Mul(pitch))
+			draw.Draw(p.RGBA, image.Rect(0, 0, c.dot, c.dot).Add(at), image.NewUniform(color.RGBA{255, 245, 40, 255}), image.Point{}, draw.Src)
+		}
+		p.RGBA = widened(p.RGBA)
+		var encoded bytes.Buffer
+		jpeg.Encode(&encoded, p.RGBA, &jpeg.Options{Quality: 88})
+		result, err := convert("", encoded.Bytes(), Options{})
+		if err != nil || result.Scale != PageScale {
+			t.Fatalf("%+v is sent as %s (%v)", c, result.Scale, err)
+		}
+		if levels := levelsOf(t, result.Files[len(result.Files)-1], p.area(10, 100, 150, 65)); levels > 1 {
+			t.Errorf("with %+v, the blank paper has %d levels", c, levels)
+		}
+	}
+}
+
+// widened adds blank paper up to the size at which a page is sent.
+func widened(picture *image.RGBA) *image.RGBA {
+	wide := image.NewRGBA(image.Rect(0, 0, pageSide, picture.Rect.Dy()))
+	draw.Draw(wide, wide.Rect, image.White, image.Point{}, draw.Src)
+	draw.Draw(wide, picture.Rect, picture, image.Point{}, draw.Src)
+	return wide
+}
+
+func TestADarkPhotographOrChartInAPageKeepsWhatItShows(t *testing.T) {
+	p := newDrawnPage(150, 300, 420, 11, paperWhite)
+	for name, colours := range map[string][2]color.Color{
+		"photograph": {color.Gray{22}, color.Gray{68}},
+		"chart":      {color.RGBA{20, 30, 130, 255}, color.RGBA{140, 20, 20, 255}},
+	} {
+		f := p.with(func(p *drawnPage) {
+			p.fill(20, 325, 260, 90, colours[0])
+			p.fill(60, 335, 80, 70, colours[1])
+		}).sent(t, Options{})
+		sent, _, err := image.Decode(bytes.NewReader(f.Data))
+		if err != nil {
+			t.Fatal(err)
+		}
+		at := func(x int) color.RGBA {
+			return color.RGBAModel.Convert(sent.At(p.area(x, 370, 1, 1).Min.X, p.area(x, 370, 1, 1).Min.Y)).(color.RGBA)
+		}
+		if distance(at(100), at(200)) < strongEdge {
+			t.Errorf("the %s's figure is %v, and its ground %v", name, at(100), at(200))
 		}
 	}
 }

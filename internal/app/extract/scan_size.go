@@ -35,8 +35,11 @@ const (
 
 // suit adds the files of a picture, and chooses one.
 func suit(result Result, picture *image.RGBA, turn orientation, grey bool) (Result, error) {
+	own := printSize(picture)
+	size := picture.Rect.Size()
+	longer := float64(max(size.X, size.Y))
 	usual := turn.upright(shrink(picture, pageSide))
-	s := newScan(usual)
+	s := newScan(usual, own*min(1, pageSide/longer))
 	isText := s.showsText()
 	if isText {
 		s.blackenMarkers(usual)
@@ -49,16 +52,13 @@ func suit(result Result, picture *image.RGBA, turn orientation, grey bool) (Resu
 	}
 
 	// A form is legible if its print is large enough, or as large as in the picture itself.
-	own := printSize(picture)
-	size := picture.Rect.Size()
-	longer := float64(max(size.X, size.Y))
 	isLegible := func(f File) bool {
 		return len(f.Data) <= convo.MaxFile && own*float64(max(f.Width, f.Height))/longer >= min(own, shadedPrint)-0.01
 	}
 
 	share := min(1, amplePrint/own, math.Sqrt(maxPagePixels/float64(size.X*size.Y)))
 	if side := int(math.Ceil(longer * share)); side > pageSide && own*pageSide/longer < sharpPrint {
-		s = newScan(turn.upright(shrink(picture, side)))
+		s = newScan(turn.upright(shrink(picture, side)), own*share)
 	}
 	if drawn := s.page(own < sharpPrint || s.isFaded()); drawn != nil {
 		page, err := pageFile(drawn, grey)
