@@ -13,3 +13,4 @@
 **Tests.** `extract.TestPrintUnderADarkMarkerOfAnyColourIsNotSent`.
 
 **Cost.** Black print on a table's dark row is erased too, as in the last release, and the preview shows that. A JPEG still keeps what is under any but a nearly black marker.
+Up to 73 pixels of the marker's rim still vary with the name, through the ringing of a JPEG original. No letter shows in them.
