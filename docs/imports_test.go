@@ -29,7 +29,7 @@ var importRules = []struct {
 	{"messenger", "client device protocol host/sleep", ""},
 	{"reader", "client device/fetch device/lookup device/quiet device/socks device/vault protocol host/sleep", "os"},
 	{"client/websocket", "device/quiet protocol host/connlimit host/wsconn", ""},
-	{"client", "device/quiet device/session device/fetch device/socks protocol host/durable host/lockfile", ""},
+	{"client", "device/quiet device/session device/fetch device/socks protocol host/durable host/lockfile host/sleep", ""},
 	{"device/contact", "client device/clock device/filelog device/history device/records protocol", "net os"},
 	{"device/desk", "client device/clock device/contact device/lookup device/quiet device/records device/spool protocol host/sleep", ""},
 	{"device/history", "device/clock device/filelog protocol", "net os"},
