@@ -20,8 +20,9 @@ type vaultCopies struct {
 	damaged bool
 }
 
-// load takes a whole copy, or one that it can mend. Otherwise it holds an unused vault.
-func (v *vaultCopies) load() {
+// load takes a whole copy, or one that it can mend. Otherwise it holds an unused vault. If the caller
+// knows that both copies were once written, that counts as damage even if nothing is left of them.
+func (v *vaultCopies) load(written bool) {
 	var versions [2]vault.Version
 	for i, c := range v.copies {
 		if s := decodeCopy(c.data); s != nil {
@@ -40,7 +41,7 @@ func (v *vaultCopies) load() {
 	}
 	if v.held == nil {
 		v.held = vault.Unused()
-		v.damaged = len(second) > 0 || len(first) >= copySize // anything less is a first write that was cut short
+		v.damaged = written || len(second) > 0 || len(first) >= copySize // anything less is a first write that was cut short
 	}
 }
 

@@ -57,6 +57,50 @@ func TestTwoCopiesThatAreDamagedInDifferentPlacesMakeAWholeOne(t *testing.T) {
 	})
 }
 
+func TestCopiesThatHaveLostNeighbouringBlocksMakeAWholeOne(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		const block = 4096
+		w := gw.New(t, 1)
+		whole := written(t, w)
+		want := handover(w, whole).State
+
+		for border := block; border < vault.Size; border += block {
+			for _, names := range [][2]string{{"vault.1", "vault.2"}, {"vault.2", "vault.1"}} {
+				before, behind := bytes.Clone(whole.records[names[0]]), bytes.Clone(whole.records[names[1]])
+				clear(before[border-block : border])
+				clear(behind[border : border+block])
+				if border/block%2 == 0 {
+					behind = behind[:border]
+				}
+
+				d := whole.clone()
+				d.records[names[0]], d.records[names[1]] = before, behind
+				if got := handover(w, d); got.Damaged || !bytes.Equal(got.State, want) {
+					t.Fatalf("%s was damaged before byte %d, and %s from there on, which was not mended", names[0], border, names[1])
+				}
+			}
+		}
+	})
+}
+
+func TestCopiesThatHaveBeenEmptiedAreNoFirstWrite(t *testing.T) {
+	for _, left := range []int{0, 5000} {
+		bubble.Test(t, func(t *testing.T) {
+			w := gw.New(t, 1)
+			d := written(t, w)
+			d.records["vault.1"] = d.records["vault.1"][:left]
+			delete(d.records, "vault.2")
+
+			r, stop := start(t, w, d)
+			after(w, 5)
+			stop()
+			if !r.Status().VaultDamaged || len(d.records["vault.1"]) != left {
+				t.Errorf("a vault of which %d bytes were left was silently replaced", left)
+			}
+		})
+	}
+}
+
 func TestAVaultThatCannotBeMendedIsReportedAndKept(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		w := gw.New(t, 1)

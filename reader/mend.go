@@ -18,6 +18,11 @@ const (
 	minAgreement = 8
 	// maxDifferences keeps the chance that a wrong mixture passes the checksum to one in 65,536.
 	maxDifferences = 16
+
+	// blockSize is what a disk loses at once. The copies' losses can meet at the end of a block, and look like one difference.
+	blockSize = 4096
+	// maxDifferencesToSplit keeps to the same chance, although each block's end is tried.
+	maxDifferencesToSplit = 9
 )
 
 func encodeCopy(s *vault.State) []byte {
@@ -44,6 +49,23 @@ func mend(a, b []byte) *vault.State {
 	if len(places) > maxDifferences {
 		return nil
 	}
+	if s := wholeMixture(a, b, places); s != nil || len(places) > maxDifferencesToSplit {
+		return s
+	}
+
+	for i, p := range places {
+		for end := (p.from/blockSize + 1) * blockSize; end < p.to; end += blockSize {
+			split := slices.Replace(slices.Clone(places), i, i+1, span{p.from, end}, span{end, p.to})
+			if s := wholeMixture(a, b, split); s != nil {
+				return s
+			}
+		}
+	}
+	return nil
+}
+
+// wholeMixture tries every way of taking each place from a or from b. It returns nil if none is whole.
+func wholeMixture(a, b []byte, places []span) *vault.State {
 	mix := func(fromB int) []byte { // it has a bit for each place
 		mixed := slices.Clone(a)
 		for i, p := range places {

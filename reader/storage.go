@@ -42,7 +42,7 @@ func loadRecords(storage Storage) (*records, error) {
 	all.vault.saving = newTurn()
 	all.vault.copies = [2]*record{newRecord("vault.1", storage), newRecord("vault.2", storage)}
 	if storage == nil {
-		all.vault.load()
+		all.vault.load(false)
 		return all, nil
 	}
 
@@ -53,7 +53,7 @@ func loadRecords(storage Storage) (*records, error) {
 		}
 		r.data = bytes.Clone(data)
 	}
-	all.vault.load()
+	all.vault.load(len(all.line.data) > 0) // the line's record is only ever saved after them
 	return all, nil
 }
 
