@@ -349,6 +349,15 @@ func TestAVaultFromAnOldHandoverUndoesNothing(t *testing.T) {
 	})
 }
 
+// It is quick enough to run without the tag full, unlike the other tests that remove a conversation.
+func TestAVaultRemovesAConversation(t *testing.T) {
+	withPhone(t, func(p *phone) {
+		p.unlock(true)
+		check(p.Remove(p.tip("a tip", true)))
+		p.untilSaved()
+	})
+}
+
 func TestAFullVaultSaysSoAndCanBeEmptied(t *testing.T) {
 	effort.SkipUnlessFull(t)
 	withPhone(t, func(p *phone) {

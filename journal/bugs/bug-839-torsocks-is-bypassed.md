@@ -13,3 +13,5 @@
 **Test.** `socks.TestAProxyInTheEnvironmentIsUsedOrRefused`.
 
 **Cost.** Such users must change their command. A wrapper under another name, or in `/etc/ld.so.preload`, is not noticed.
+
+An independent tester, a model, then tried `cover`, `chat` and `serve` under torsocks, and `cover` in its shell. Each refused to start.

@@ -36,3 +36,5 @@ Servers replace a block in each issue, so after the desk's upgrade no more such 
 **Tests.** `table.TestEveryPilotThatFitsIsEquallyLikely` tries all 65,536 first draws, and so proves step 1. It fails for both other rules. `table.TestHeadsDoNotShowWhetherALocatorHasARow` repeats the attack with a fixed seed. Under the old rule, 29,753 of the sources' lookups met a pilot under 3, and 22,583 of the readers'.
 
 **Cost.** None was seen. A block of 4,096 rows takes about 0.14 s to build.
+
+An independent tester, a model, then read the new rule and its argument, and found no fault. It did not repeat the measurement.

@@ -13,3 +13,5 @@
 **Tests.** `messenger.TestAVisitThatBeginsOfflineStoresItsChanges` and `reader.TestAnOfflineReaderWritesItsVaultInEachRound`. Both failed before.
 
 **Cost.** While a line is in trouble and still stores its record, the copies are written twice a round, which is 256 KiB more.
+
+An independent tester, a model, then tried three sources beside three readers through an offline start, paused gateways and a failing disk. Every change was saved, each tip arrived once, and the two kinds wrote alike.

@@ -17,3 +17,5 @@ The reader stores the locator that it chose, whether or not the block was served
 **Test.** `messenger.TestEveryConversationGetsItsTurnInShortVisits`, with a desk that leaves the request and one that has no block. Both failed before, and the second still fails with only the first cause fixed.
 
 **Cost.** With several conversations, locking after a read waits for up to a round.
+
+An independent tester, a model, then tried 62 short visits with up to three conversations under random faults, and all 16 answers were shown.

@@ -13,3 +13,5 @@
 **Test.** `messenger.TestAFailedWriteDropsNoAnswer`, which failed before.
 
 **Cost.** A reader whose storage fails from the start now connects, although it still sends no onion.
+
+An independent tester, a model, then tried visits with a disk that failed at random. No answer was lost, and in another run each warning ended once the disk worked again.

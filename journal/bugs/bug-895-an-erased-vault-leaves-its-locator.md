@@ -18,3 +18,5 @@ The state's layout has not changed.
 `released.TestAReleasedVaultOpensWhole` and `released.TestThePassphraseAloneNoLongerOpensAReleasedVaultsRead` use a storage that 358ee502 made.
 
 **Cost.** Creating a vault runs Argon2id twice, and so does the first opening of an old one. 358ee502 still opens the vault afterwards, but not its last read.
+
+An independent tester, a model, then tried eight copies of a vault of 358ee502, each killed twice as it saved, and a return to that release. Nothing was lost. A later change had broken every removal, which is [bug 899](bug-899-removing-crashed-a-vault.md).

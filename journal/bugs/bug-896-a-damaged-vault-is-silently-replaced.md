@@ -17,3 +17,5 @@ Nothing can help if the same bytes are gone from both.
 **Tests.** `reader.TestTwoCopiesThatAreDamagedInDifferentPlacesMakeAWholeOne`, `reader.TestAVaultThatCannotBeMendedIsReportedAndKept`, `reader.TestAFirstWriteThatWasCutShortIsNoDamage` and `messenger.TestADamagedVaultIsNotCalledAWrongPassphrase`.
 
 **Cost.** A storage that is still damaged shows that nobody has created a vault in it since.
+
+An independent tester, a model, then tried ten kinds of damage, and found the two of [bug 900](bug-900-two-kinds-of-damage-to-a-vault.md).

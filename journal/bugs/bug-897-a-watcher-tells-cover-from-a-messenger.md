@@ -17,3 +17,5 @@
 **Cost.** A restart in the first half of a round loses that round, as one in the second half always did. A line that replaces one whose store has failed would lose a round too, so it now starts after a tenth of a period, and not a quarter.
 
 **What is left.** A write that outlasts a read's handshakes and heads still delays its shares. `cover` forgets editions, so with an outdated file it fetches one at each start, which a messenger does only once.
+
+An independent tester, a model, then tried six starts of `cover` beside a messenger with a new store, and both skipped the open round each time. It only read the changes to reads.

@@ -13,3 +13,5 @@
 **Tests.** `client.TestALineWhoseStoreHangsIsLeftOut` and `reader.TestAStorageThatHangsIsReported`. Both failed before.
 
 **Cost.** None.
+
+An independent tester, a model, then read the fix, and found no fault. It did not run it.

@@ -1,0 +1,15 @@
+# Bug 899: Removing a conversation crashed a vault's program
+
+**Fixed** in 4e6597ea. No release had it.
+
+**Found by** an independent tester, a model, at 4da2f0df.
+
+**How it showed.** `Vault.Remove` always panicked, so a source could neither erase a conversation nor make room.
+
+**Cause.** Since 6cadffbe a removal draws on the store's slack, and a vault has no store. The tests that remove a vault's conversation failed, but they need the tag `full`.
+
+**Fix.** `Store.Urgently` only calls the write if there is no store. A vault already keeps a margin for removals.
+
+**Test.** `messenger.TestAVaultRemovesAConversation`, which needs no tag.
+
+**Cost.** None.
