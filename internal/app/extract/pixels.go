@@ -127,6 +127,9 @@ func (g grid) spread(levels []uint8, reach int) []uint8 {
 	return square
 }
 
+// raise does most of a scan's work. The race detector would slow it until a conversion could time out.
+//
+//go:norace
 func raise(to, from []uint8, stride, reach int) {
 	for shift := stride; shift <= reach*stride && shift < len(from); shift += stride {
 		for i, level := range from[shift:] {
