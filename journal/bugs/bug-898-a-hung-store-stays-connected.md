@@ -14,4 +14,4 @@
 
 **Cost.** None.
 
-An independent tester, a model, then read the fix, and found no fault. It did not run it.
+An independent tester, a model, then tried the hanging store again, and the line became *left out*.
