@@ -92,6 +92,35 @@ func TestADeskThatWasOffForSixDaysGetsEveryTipAndPost(t *testing.T) {
 	})
 }
 
+// Gateways lack the older boards after a flood or an upgrade, and each takes the desk a second to give up.
+func TestBoardsThatAreGoneHoldUpNoTip(t *testing.T) {
+	effort.SkipUnlessFull(t)
+	withFixtureOver(t, false, func(b fixture) {
+		desk := b.create(Options{Desk: "Desk"}).start()
+		card := must(desk.Card())
+		b.rounds(3)
+		check(desk.Close())
+		time.Sleep(day + day/8)
+		b.postBriefTip(card, "about to go")
+		time.Sleep(day - 30*gw.Period)
+
+		b.ScriptBoards = func(d *gw.Download) bool {
+			gone := d.Round < b.Net.OldestBoard(time.Now())
+			if gone {
+				time.Sleep(time.Second / 4)
+				d.Expire()
+			}
+			return gone
+		}
+		desk.reopen().start()
+		b.postBriefTip(card, "new")
+		b.rounds(4)
+		if got := desk.requestTexts(); !slices.Equal(got, []string{"about to go", "new"}) {
+			b.Errorf("the desk has the tips %q", got)
+		}
+	})
+}
+
 // runIdly lets time pass, and counts it as running time. That is far quicker than running a desk for so long.
 // It leaves the desk stopped.
 func (u *user) runIdly(d time.Duration) {

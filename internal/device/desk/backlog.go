@@ -23,6 +23,8 @@ type backlog struct {
 	retried  bool            // the last guess of search was a board that had failed
 	stalled  bool            // the last board failed, and was not one of heldUp
 	heldUp   span            // the rounds that ended during that failure
+	gone     uint64          // the latest board that the gateways no longer have
+	runEnds  uint64          // the run of such boards is taken to end before this round
 }
 
 func newBacklog(next uint64, entries []spool.Entry) *backlog {
@@ -91,12 +93,23 @@ func (b *backlog) choose(open uint64, searching bool) (round uint64, due bool) {
 		}
 	}
 	if len(b.untried) > 0 {
-		return b.untried[0], true
+		return b.oldestKept(), true
 	}
 	if len(b.failed) > 0 {
 		return b.failed[0], true
 	}
 	return 0, false
+}
+
+// oldestKept returns the oldest untried board that is likely to be kept, or else the oldest of all. Boards go in runs of
+// days, and it takes several connections to confirm each. So it bisects for the end of a run, and leaves the run for last.
+func (b *backlog) oldestKept() uint64 {
+	first, _ := slices.BinarySearch(b.untried, b.gone+1)
+	if first == len(b.untried) {
+		return b.untried[0]
+	}
+	end, _ := slices.BinarySearch(b.untried, b.runEnds)
+	return b.untried[(first+max(first, end))/2]
 }
 
 // search returns a board that is likely to come although others fail. Boards fail in runs, so it takes
@@ -137,7 +150,19 @@ func (b *backlog) note(round uint64, err error) {
 	same := func(other uint64) bool { return other == round }
 	b.untried = slices.DeleteFunc(b.untried, same)
 	b.failed = slices.DeleteFunc(b.failed, same)
-	if errors.Is(err, client.ErrExpired) {
+	expired := errors.Is(err, client.ErrExpired)
+	switch {
+	case round <= b.gone:
+	case !expired:
+		b.runEnds = min(b.runEnds, round)
+	case round < b.runEnds:
+		b.gone = round
+	default:
+		b.gone = round
+		b.runEnds = b.next
+	}
+
+	if expired {
 		b.miss(round)
 	} else if err != nil {
 		b.failed = append(b.failed, round)
