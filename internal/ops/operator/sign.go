@@ -20,9 +20,7 @@ const (
 	maxAhead = 90 * 24 * time.Hour
 	// maxLife limits how long a signature can keep clients trusting a signing key, even if the draft is abandoned.
 	maxLife = 2 * netconf.ConfigurationLife
-	// maxEdition is in bytes of canonical encoding. The next configuration must carry this edition too, and fit.
-	maxEdition = netconf.MaxEncoded / 3
-	maxName    = 64
+	maxName = 64
 )
 
 // Review returns what the operator must see before it signs a draft, or why it must not sign.
@@ -81,8 +79,8 @@ func checkPrintable(d netconf.Configuration) error {
 	if d.Name == "" || len(d.Name) > maxName || strings.ContainsFunc(d.Name, unprintable) {
 		return fmt.Errorf("the name must be 1 to %d printable ASCII characters", maxName)
 	}
-	if len(d.Canonical()) > maxEdition {
-		return fmt.Errorf("one edition may take %d bytes at most", maxEdition)
+	if len(d.Canonical()) > netconf.MaxEditionSize {
+		return fmt.Errorf("one edition may take %d bytes at most", netconf.MaxEditionSize)
 	}
 	return nil
 }

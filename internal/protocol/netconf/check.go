@@ -26,6 +26,8 @@ const (
 	// in bytes. Marshal writes a node in at most 2.3 times its canonical size, and the
 	// rest of 17 editions in under 100 KiB, so the text fits in MaxFile.
 	MaxEncoded = 384 << 10
+	// MaxEditionSize is the most of that for one edition that operators sign. The next configuration must carry it too, and fit.
+	MaxEditionSize = MaxEncoded / 3
 
 	maxName = 255
 	maxHost = 253

@@ -1,6 +1,8 @@
 package netconf_test
 
 import (
+	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -141,6 +143,26 @@ func TestAWeekOfManyEditionsLeavesRoomForTheNext(t *testing.T) {
 		now := n.Genesis.Add(time.Duration(k) * 3 * time.Hour)
 		next := d.Next(n.RoundAt(now)+100, now)
 		if err := next.Follows(d, now); err != nil || len(next.Earlier) != min(k+1, netconf.MaxEarlier) {
+			t.Fatalf("edition %d has %d earlier ones: %v", next.Edition, len(next.Earlier), err)
+		}
+		d = next
+	}
+}
+
+func TestAWeekOfLargeEditionsLeavesRoomForTheNext(t *testing.T) {
+	n, _ := nt.Found()
+	d := n.Newest().Configuration
+	grow := func(d *netconf.Configuration, size int) {
+		workers := &d.Positions[1].Workers
+		for len(d.Canonical()) < size {
+			*workers = append(*workers, netconf.Node{Address: fmt.Sprintf("%s%d.example.org:443", strings.Repeat("worker.", 30), len(*workers))})
+		}
+	}
+	for k := range 8 {
+		now := n.Genesis.Add(time.Duration(k) * 2 * netconf.BoardsKept)
+		next := d.Next(n.RoundAt(now)+100, now)
+		grow(&next, (k+1)*(netconf.MaxEditionSize-1024)/8)
+		if err := errors.Join(next.Follows(d, now), next.Check()); err != nil || len(next.Earlier) < min(k+1, 2) {
 			t.Fatalf("edition %d has %d earlier ones: %v", next.Edition, len(next.Earlier), err)
 		}
 		d = next

@@ -13,7 +13,9 @@ func (d Configuration) Next(from uint64, now time.Time) Configuration {
 	schedule := Schedule{d.Genesis, d.Period}
 	earlier := d.between(schedule.OldestArchived(now), from)
 	needed := len(d.between(schedule.OldestBoard(now), from))
-	earlier = earlier[max(0, len(earlier)-max(needed, MaxEarlier)):]
+	for len(earlier) > needed && !leavesRoom(earlier) {
+		earlier = earlier[1:]
+	}
 
 	d.Edition++
 	d.From = from
@@ -29,6 +31,15 @@ func (d Configuration) Next(from uint64, now time.Time) Configuration {
 		p.Tables = slices.Clone(p.Tables)
 	}
 	return d
+}
+
+// leavesRoom reports whether a configuration can hold some earlier editions, whatever its own size.
+func leavesRoom(earlier []Configuration) bool {
+	size := MaxEditionSize
+	for _, e := range earlier {
+		size += e.canonicalSize()
+	}
+	return len(earlier) <= MaxEarlier && size <= MaxEncoded
 }
 
 // before returns the editions that would remain if a new one began at round from.
