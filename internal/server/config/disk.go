@@ -64,7 +64,7 @@ func (n *Node) ArchiveNeeded(e *netconf.Edition) int64 {
 		return 0
 	}
 	rounds := int64((netconf.BoardsArchived - netconf.BoardsKept) / e.Period)
-	return rounds*n.keptPerRound(e, 0) + roundsInFlight*n.writtenPerRound(e, e.MaxUploads())
+	return rounds*n.keptPerRound(e, 0) + n.fullArchiveReserve(e) - n.diskReserve(e)
 }
 
 func (n *Node) diskNeeded(e, current *netconf.Edition) int64 {
@@ -99,11 +99,15 @@ func (n *Node) fullUploadReserve(e *netconf.Edition) int64 {
 	return roundsInFlight*n.writtenPerRound(e, e.MaxUploads()) + n.roundsKept(e)*n.keptPerRound(e, 0)
 }
 
-// ArchiveReserve is the free space below which a gateway removes boards that are over a day old. It is above
-// the other reserves, so that those boards cause no refusal and, on a disk that is large enough, no warning.
+// ArchiveReserve is the free space below which a gateway removes boards that are over a day old. It is above its other
+// reserves and those of a worker on the same disk, so those boards cause no refusal and, on a large enough disk, no warning.
 func (n *Node) ArchiveReserve(room int64) int64 {
-	e := n.Net.Current()
-	return min(n.diskReserve(e)+roundsInFlight*n.writtenPerRound(e, e.MaxUploads()), 2*room/reserveDivisor)
+	return min(n.fullArchiveReserve(n.Net.Current()), 2*room/reserveDivisor)
+}
+
+func (n *Node) fullArchiveReserve(e *netconf.Edition) int64 {
+	worker := &Node{ID: netconf.ID{Position: 1, Role: netconf.Worker}}
+	return max(n.diskReserve(e), worker.diskReserve(e)) + roundsInFlight*n.writtenPerRound(e, e.MaxUploads())
 }
 
 // roundsKept is how many rounds the node keeps, however full its disk is.

@@ -96,3 +96,18 @@ func TestOldBoardsGoBeforeAGatewayWarnsOrRefusesUploads(t *testing.T) {
 		}
 	}
 }
+
+// A machine usually has a gateway and a worker on one disk, and the worker's reserve can be the larger.
+func TestOldBoardsGoBeforeAWorkerOnTheSameDiskWarns(t *testing.T) {
+	for _, capacity := range []int{1000, 15_000, 2_000_000} {
+		n, _ := nt.Found(func(d *netconf.Configuration) {
+			d.Capacity = capacity
+			d.Positions[0].Shards = 48
+		})
+		gateway := &config.Node{Net: n, ID: netconf.ID{Position: 1, Role: netconf.Gateway}}
+		worker := &config.Node{Net: n, ID: netconf.ID{Position: 1, Role: netconf.Worker}}
+		if free := gateway.ArchiveReserve(gateway.DiskNeeded() + worker.DiskNeeded()); free <= worker.DiskReserve() {
+			t.Errorf("capacity %d: old boards leave %d bytes free, and the worker wants %d", capacity, free, worker.DiskReserve())
+		}
+	}
+}
