@@ -183,7 +183,8 @@ func (r *Reader) fetch(ctx context.Context, in *download, earlier func(Section))
 		if r.hasExpired(round, s) {
 			return errConfirmed
 		}
-		if s.failures == maxFailures {
+		homesLeft := err == errUnconfirmed && len(without(r.homes(round), s.asked...)) > 0
+		if s.failures >= maxFailures && !homesLeft {
 			return err
 		}
 
@@ -198,16 +199,22 @@ func (r *Reader) fetch(ctx context.Context, in *download, earlier func(Section))
 	}
 }
 
-// hasExpired reports whether enough gateways have said that a board is gone. Each of its two
-// home gateways keeps a copy, so both must say that they have lost it. They may have become
+// homes lists a board's present homes, and those of its own round that still serve. A gateway that an edition
+// has added cannot copy a board that the workers no longer have.
+func (r *Reader) homes(round uint64) []netconf.ID {
+	homes := slices.Concat(board.Homes(r.net.Current(), round), board.Homes(r.net.At(round), round))
+	return without(r.serving(), without(r.serving(), homes...)...)
+}
+
+// hasExpired reports whether enough gateways have said that a board is gone. Each of its
+// homes keeps a copy, so all must say that they have lost it. They may have become
 // its homes only lately, so other gateways must say so as well. One that hangs up, is silent or cannot be
 // reached may have it. After a week any two are enough, but not one, since the clock may be fast.
 func (r *Reader) hasExpired(round uint64, s search) bool {
 	if round < r.net.OldestArchived(time.Now()) {
 		return len(s.expired) >= min(len(r.serving()), 2)
 	}
-	homes := board.Homes(r.net.Current(), round)
-	return len(without(homes, s.expired...)) == 0 && len(s.expired) >= min(len(r.serving()), maxFailures)
+	return len(without(r.homes(round), s.expired...)) == 0 && len(s.expired) >= min(len(r.serving()), maxFailures)
 }
 
 // nextChoices lists the gateways of which one is tried after a connection to the gateway last has ended.
@@ -222,6 +229,7 @@ func (r *Reader) nextChoices(in *download, s search, last netconf.ID) []netconf.
 	var homes []netconf.ID
 	if len(s.expired) > 0 || (s.failures > 0 && round+board.Recent < r.net.RoundAt(time.Now())) {
 		homes = board.Keepers(r.net.Current(), round)
+		homes = slices.Concat(homes, without(r.homes(round), homes...))
 	}
 
 	for _, choices := range [][]netconf.ID{without(homes, s.asked...), without(serving, s.asked...), without(serving, last)} {

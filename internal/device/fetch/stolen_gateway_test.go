@@ -560,3 +560,32 @@ func TestASignedExpiryHidesNoBoardOfTheLastWeek(t *testing.T) {
 		time.Sleep(3 * gw.Period)
 	})
 }
+
+// New gateways can copy only what the workers still have, so the older boards stay on their first homes.
+func TestGatewaysThatAnEditionAddsHideNoBoard(t *testing.T) {
+	for _, kept := range []bool{true, false} {
+		bubble.Test(t, func(t *testing.T) {
+			const before, after, rounds = 3, 12, 48
+			th := newTheft(before)
+			next := th.net.Newest().Next(rounds+1, time.Now())
+			for k := before; k < after; k++ {
+				next.Positions[0].Gateways = append(next.Positions[0].Gateways, netconf.Node{Address: fmt.Sprintf("added%d.example.org:443", k)})
+			}
+			nt.Must(th.net.Adopt(nt.Must(nt.Sign(next, th.founders).Marshal())))
+			time.Sleep(2 * netconf.BoardsKept)
+
+			for round := uint64(1); round <= rounds; round++ {
+				reader := newReader(th.net, func(_ context.Context, gateway int) (net.Conn, error) {
+					if kept && gateway == int(round%before) {
+						return th.serve(honest(gateway)), nil
+					}
+					return th.serve(says(http.StatusGone)), nil
+				})
+				if boxes, err := reader.Read(t.Context(), round); (kept && len(boxes) == 0) || (!kept && err != fetch.ErrExpired) {
+					t.Errorf("kept is %v, and round %d gave %d bytes and the error %v", kept, round, len(boxes), err)
+				}
+			}
+			time.Sleep(3 * gw.Period)
+		})
+	}
+}
