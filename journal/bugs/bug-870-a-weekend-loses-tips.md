@@ -33,3 +33,5 @@ Four tests of withheld boards stopped a desk for days, and demanded that it eras
 **Cost.** A gateway needs room for six more calm days of its boards, and `board_mib` is now 4096 by default. A short `retention` no longer lets its disk be smaller. `doctor` fails a disk that cannot hold a day's flood, and warns if it cannot hold the week as well.
 A returning desk downloads up to 3 GB, oldest first, and keeps the keys of its absence until it has read them. If the boards are withheld, that is up to a day of running time, where it used to erase them at once. A desk that runs for only an hour or two a day can be made to keep them for the week.
 A board that is between a day and a week old, and really gone, needs the word of both its homes. A source is still shown only the day that is certain.
+
+An independent tester, a model, then tried it on real processes. A tip outlasted three skipped days and three kills of its desk, and others an upgrade from 358ee502 and `ledger replace`. The tester found bugs [877](bug-877-gone-boards-starved-a-returning-desk.md), [878](bug-878-a-week-of-editions-was-too-large.md), [879](bug-879-added-gateways-hid-boards.md), [880](bug-880-old-boards-are-not-repaired.md) and [881](bug-881-old-boards-could-fill-a-workers-disk.md), of which 880 is open. No real disk was flooded.

@@ -18,3 +18,5 @@ A desk also no longer discards an authentic piece that it does not understand. T
 **Tests.** `messenger.TestAnUpgradedDeskFindsThePiecesThatItDiscarded` and `knocklog.TestAPieceOfALaterFormatIsKeptUntilAReleaseUnderstandsIt`.
 
 **Cost.** Each upgraded desk downloads up to 900 MB once, over at least 48 rounds. Until that ends, for a day of running time at most, it gives up no unfinished tip from before the upgrade.
+
+An independent tester, a model, then tried an upgrade from 358ee502 on real processes, with the desk first and killed three times. No tip was lost or doubled, and a declined one did not return. It did not try the third release.

@@ -13,3 +13,5 @@
 **Test.** `table.TestABlockOutlastsOneZoneOfEveryPosition`.
 
 **Cost.** A listed desk uploads half as much again: 4.2 GB a month for 256 rows. Servers need no upgrade.
+
+An independent tester, a model, then tried four uploads on real processes. Each block was on two servers of one position, and in a second position.

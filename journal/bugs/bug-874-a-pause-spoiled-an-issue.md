@@ -13,3 +13,5 @@
 **Test.** `table.TestServersThatWereAwayCatchUpBeforeTheyPropose` cuts servers off. A fake clock cannot pause one server, so the pause was shown only on real processes.
 
 **Cost.** A returning server that cannot reach some position proposes two steps later, or 10 s if that is longer.
+
+An independent tester, a model, then tried the pause again on real processes, and a run with random kills and pauses. The answers were read.

@@ -13,3 +13,5 @@
 **Test.** `messenger.TestARestartSkipsNoIssueInSilence`.
 
 **Cost.** One more small write for each issue. A folder that is put back by hand within those few minutes can make a second block for one issue. A source that has read the first then gets a newer answer with the next issue.
+
+An independent tester, a model, then tried the restart again on real processes, and a run with random kills and pauses. The answers were published.
