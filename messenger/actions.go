@@ -309,6 +309,9 @@ func (m *Messenger) Park(id ID) error {
 			s.Borrows = s.Line > 0
 			s.OnlyTipped = false
 			s.InQueue = false
+			if s.WantsLine() && s.Talk.RepeatingTip() { // or it would still take the next free line
+				s.Talk.StopKnocking()
+			}
 			return nil
 		}
 		if s := c.Now(); s.Line > 0 && s.Posting() {

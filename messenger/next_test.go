@@ -398,3 +398,48 @@ func TestADeskStopsMissingATipThatComesByPost(t *testing.T) {
 		}
 	})
 }
+
+func TestARepeatThatIsParkedWhileItWaitsSendsNothing(t *testing.T) {
+	effort.SkipUnlessFull(t)
+	withTipster(t, func(s *tipster) {
+		id := s.tip(0, "a tip")
+		s.until("it is posted", func() bool { return s.source.tipState(id) == TipPosted && s.arrived("a tip") })
+		check(s.desks[0].DeclineAll())
+		holder, sent := must(s.source.Invite("Holder")), s.knocksSent()
+
+		check(s.source.KnockAgainWithTip(id))
+		s.wantNext(id, NeedsFreeLine)
+		check(s.source.Park(id))
+		check(s.source.Park(holder))
+		if s.rounds(5); s.knocksSent() != sent || s.source.tipState(id) != TipPosted {
+			s.Fatalf("%d knocks have left, and the tip is %s", s.knocksSent()-sent, s.source.tipState(id))
+		}
+
+		s.wantNext(id, NeedsKnock)
+		s.follow(id, NeedsKnock, 0)
+		s.until("it arrives again", func() bool { return s.arrived("a tip") })
+	})
+}
+
+func TestAKnockOnABorrowedLineSaysThatItsAnswerNeedsALine(t *testing.T) {
+	effort.SkipUnlessFull(t)
+	for name, knock := range map[string]func(*tipster) ID{
+		"a tip":        func(s *tipster) ID { return s.tip(1, "a tip") },
+		"a bare knock": func(s *tipster) ID { return must(s.source.Knock("", must(s.desks[1].Card()))) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			withTipster(t, func(s *tipster) {
+				holder := must(s.source.Invite("Holder"))
+				id := knock(s)
+				check(s.source.Park(holder))
+				s.until("it has gone", func() bool { return len(s.desks[1].requests()) > 0 && s.source.sees(id).Next != Goes })
+				s.serve()
+				must(s.desks[1].Send(s.desks[1].Contacts()[0].ID, "an answer"))
+
+				s.wantNext(id, NeedsResume)
+				s.follow(id, NeedsResume, 0)
+				s.until("the answer comes", func() bool { return slices.Contains(s.source.texts(id, false), "an answer") })
+			})
+		})
+	}
+}

@@ -15,3 +15,5 @@ We also considered refusing every text until a row has confirmed the renewal. Th
 **Tests.** `messenger.TestTextAfterAPostedRenewalIsUnderTheNewKeys` and `TestTextThatFollowedALostRenewalWaitsForAnother` fail without the fix.
 
 **Cost.** A first receipt after a brief tip or a bare knock takes about 26 knocks, where it took one. A desk that is not upgraded misses text that follows a renewal if it reads both in one pass, and the source must then post it again. The text of the renewing post itself still goes under the old keys, and the guide now says so.
+
+An independent tester, a model, then tried three posts after a renewal, with real programs, at a desk that was off, was restored from before its offer, or ran the previous release. Every text came once after the steps that were shown. A text behind a lost renewal is still called an addition to the tip, although the advice is right.

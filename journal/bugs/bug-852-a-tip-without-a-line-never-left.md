@@ -13,3 +13,5 @@
 **Tests.** `messenger.TestWhatIsShownAsNextMovesEachMessage` follows generated histories. `TestATipTakesTheFirstFreeLineAndVisitsNoMailbox`, `TestATipThatNeedsTheUserSaysSo`, `TestAReconnectionAndAConfirmedTipWaitForALine` and `web.TestBrowserSaysWhatMovesATipOrAReplyNext` have the cases.
 
 **Cost.** Handing over a line takes two writes that an idle messenger does not make. They start while traffic is held back, at a time that only the user and the public outcomes of rounds decide. A tip that waited begins just after the post ahead of it, which two desks could notice if they compared notes. A tip whose knock has used up its tries is now `waiting` in JSON, where it was `sending`.
+
+An independent tester, a model, then tried a store of the previous release with a stranded tip, and 110 generated histories. Those held, but the tester found bugs [856](bug-856-a-parked-repeat-of-a-tip-still-left.md) and [857](bug-857-a-borrowed-knock-never-heard-its-answer.md).

@@ -15,3 +15,5 @@ We rejected two other ways. Keeping the tip's key would let a thief find its box
 **Tests.** `messenger.TestKnockingAgainPostsTheTipWhichIsShownOnce`, `web.TestBrowserSaysWhatMovesATipOrAReplyNext` and `site.TestAFailedOrDeclinedTipIsSentAgain`.
 
 **Cost.** Knocking again takes the tip's knocks and one or two more, and two proofs of work. A brief tip within nine bytes of its limit is repeated as an ordinary one. An ordinary tip within eight bytes of its limit cannot be repeated, nor can one that the budget no longer covers. The messenger then only knocks, and promises no more, and the site refuses. A desk that is not upgraded may show a repeated tip twice.
+
+An independent tester, a model, then tried a repeat after a decline, and one with a crash of the source while the desk was off. Each tip was shown once. A repeat that was parked still left, which is [bug 856](bug-856-a-parked-repeat-of-a-tip-still-left.md).

@@ -171,7 +171,13 @@ func (c *Contact) nextOfPost(s *Snapshot, wish PostWish, action Step) Step {
 
 // nextOfAnswers is the step of the desk's answers, if the source must do something to get them.
 func (c *Contact) nextOfAnswers(s *Snapshot) Step {
-	if s.Fingerprint == "" || !c.env.Listed(s.Fingerprint) || s.Present(c.env.Clock.Round()) {
+	if s.Fingerprint == "" || s.Present(c.env.Clock.Round()) {
+		return ""
+	}
+	if !c.env.Listed(s.Fingerprint) {
+		if s.State() == Waiting && s.Parked() && !c.env.Lineless && c.NextOfKnock(s) == "" {
+			return Resume // its knock may have borrowed a line, but the answer needs one of its own
+		}
 		return ""
 	}
 	if !s.Talk.ConfirmDue() && s.Talk.Row().Advice != convo.AdviseReconnect {
