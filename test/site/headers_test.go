@@ -110,3 +110,16 @@ func TestTheReaderConnectsIfTheFrameMayHaveNoWorker(t *testing.T) {
 	h := n.serve(fault{"../index.html", "<iframe ", `<iframe csp="worker-src 'none'" `}) // only Chromium knows this attribute
 	n.visitor(h.URL).start().open(h.URL).sees("#part", "in the crowd for")
 }
+
+// A frame that is removed ends as silently as one whose process is killed.
+func TestTheReaderOutlivesItsFrame(t *testing.T) {
+	n := newNewsroom(t, 2*time.Second, shortIssues)
+	n.startNodes()
+	h := n.serve()
+	p := n.visitor(h.URL).start().open(h.URL)
+	p.sees("#part", "in the crowd for")
+
+	const rounds = `+document.querySelector("#part").textContent.match(/\d+/)`
+	p.eval(`document.querySelector("iframe").remove(), self.before = ` + rounds)
+	p.until(rounds + " > before + 2")
+}

@@ -7,11 +7,14 @@
 // the browsers that know that attribute.
 
 /** It must use nothing from outside itself, since its text is also the script of a Worker.
- * @param {MessageEvent} first has the port on which each message is an address, with a port for that connection */
+ * @param {MessageEvent} first has the port on which each message is an address, with a port for that connection.
+ * A message without a port is a ping. */
 function relay({ ports: [requests] }) {
   const maxUnsent = 1 << 20; // as in client/websocket
 
   requests.onmessage = ({ data: address, ports: [port] }) => {
+    if (!port) return requests.postMessage("");
+
     const closed = () => {
       port.postMessage({ type: "close" });
       port.close();

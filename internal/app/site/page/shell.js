@@ -1,7 +1,7 @@
 // @ts-check
 // The shell, which every visitor runs: one reader, in at most one tab at a time.
 
-import { clone } from "./dom.js";
+import { $, clone } from "./dom.js";
 import { download, loadProgram, Thread } from "./threads.js";
 
 /** @typedef {{name: string, fingerprint: string, until: string, card: string}} Desk */
@@ -24,6 +24,9 @@ export const shell = {
   persistent: false,
   changed: () => {},
 };
+
+/** A frame that has missed this many pings, a second apart, is taken for dead. */
+const pingsToMiss = 10;
 
 /** Aborting it gives up the lock, or the place in the queue for it. */
 let visit = new AbortController();
@@ -125,6 +128,10 @@ async function run(program, settings, signal) {
       shell.cleared = true;
       return void start(); // both Workers still hold what the user meant to erase
     }
+    // The frame may have a process of its own, which a phone can kill without telling the page.
+    if ((await thread.call("pingFrame")) % pingsToMiss === 0) {
+      openFrame(signal).then(port => thread.call("connect", port)).catch(() => {}); // it fails only once the signal has come
+    }
     shell.status = JSON.parse(await thread.call("status"));
     shell.running = { thread, program, settings };
     enter("running");
@@ -132,9 +139,10 @@ async function run(program, settings, signal) {
   }
 }
 
-/** Returns the port of a new frame for the reader's WebSockets; see frame.js. The signal removes it, which closes them.
+/** Returns the port of a new frame for the reader's WebSockets, in place of any other; see frame.js. The signal removes it, which closes them.
  * @param {AbortSignal} signal @returns {Promise<MessagePort>} */
 const openFrame = signal => new Promise((resolve, reject) => {
+  signal.throwIfAborted();
   const frame = clone("#frame");
   frame.onload = () => {
     const { port1, port2 } = new MessageChannel();
@@ -145,6 +153,7 @@ const openFrame = signal => new Promise((resolve, reject) => {
     frame.remove();
     reject(signal.reason);
   });
+  $("iframe")?.remove();
   document.body.append(frame);
 });
 

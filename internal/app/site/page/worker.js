@@ -85,10 +85,8 @@ const askVault = (port, request) => new Promise(resolve => {
 const extras = {
   /** @param {WebAssembly.Module} module */
   shell: module => run("shell", module),
-  /** @param {MessagePort} port leads to the frame that opens the WebSockets */
-  connect(port) {
-    FramedSocket.requests = port;
-  },
+  connect: FramedSocket.connect,
+  pingFrame: FramedSocket.ping,
   /** @param {string} network @param {string} desks */
   start: (network, desks) => callGo("start", network, desks, storage),
   cleared: async () => (await Promise.all([...files.keys()].map(name => isCleared(name).catch(() => false)))).includes(true),
