@@ -66,6 +66,26 @@ func TestADoubleTapDoesNotReachTheNextScreen(t *testing.T) {
 	p.sees("#tip h1", "")
 }
 
+func TestTheTapThatUncoversThePagePressesNothing(t *testing.T) {
+	n := newNewsroom(t, 2*time.Second, shortIssues)
+	h := n.serve()
+	p := n.visitor(h.URL).start().open(h.URL)
+	p.createVault()
+	p.writeBriefTip(tip)
+
+	p.eval(`(self.time = performance.now() + 60_000, performance.now = () => time)`)
+	p.eval(`document.body.classList.add("away")`) // as when another app has the focus
+	const tapIsDropped = `(send => (
+		send.dispatchEvent(new PointerEvent("pointerdown", { bubbles: true })),
+		!send.dispatchEvent(new MouseEvent("click", { detail: 1, bubbles: true, cancelable: true }))
+	))(document.querySelector("#tip .primary"))`
+	if !p.holds(tapIsDropped) {
+		t.Fatal("a tap on a blank page has sent the tip")
+	}
+	p.eval("time += 1000, " + tapIsDropped)
+	p.sees(".mine .text", tip)
+}
+
 func TestTheNetworksCountIsNotShownAsASitesCrowd(t *testing.T) {
 	n := newNewsroom(t, 2*time.Second, shortIssues)
 	h := n.serve(fault{"shell.js", "    shell.running = {", "    shell.status.crowd = self.counted;\n    shell.running = {"})

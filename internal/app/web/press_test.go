@@ -118,6 +118,17 @@ func TestNoDialogTakesOrPassesOnAClickThatWasNotMeantForIt(t *testing.T) {
 	b.until("clicks === 1")
 }
 
+func TestThePadlockTakesEveryClick(t *testing.T) {
+	b, _ := alone(t)
+	b.stopClock()
+	padlock := b.centre("[data-lock]", "")
+	b.eval(`window.dialog = document.querySelector("#invite"); dialog.showModal(); ""`)
+	b.eval(`dialog.close(); ""`)
+	b.mouse("mousePressed", padlock, 2)
+	b.mouse("mouseReleased", padlock, 2)
+	b.sees("#unlock", "")
+}
+
 func TestAHeldKeyDoesNotGoOnIntoTheNextDialog(t *testing.T) {
 	b, _ := alone(t)
 	b.work("#new", "")

@@ -7,7 +7,7 @@ import { drawConversations, forgetConversations } from "./conversations.js";
 import { $, $$, complain, empty, emptyLists, onSubmit, put, reconcile } from "./dom.js";
 import { drafts, forgetDrafts, loadDrafts } from "./drafts.js";
 import { caveat, fromProgram, language, t, useLanguage } from "./language.js";
-import "./press.js";
+import { appeared } from "./press.js";
 import { setOff, shell, start } from "./shell.js";
 import { drawTip, forgetTip, resumeTip, setUpTip } from "./tip.js";
 import { isSending, lock, suggestPassphrase, unlock, vault } from "./vault.js";
@@ -147,7 +147,11 @@ addEventListener("input", ({ target }) => target instanceof HTMLTextAreaElement 
 // A phone keeps a picture of a tab that is left. That may be taken before the page is hidden, so losing the focus counts too.
 const isPhone = matchMedia("(pointer: coarse)");
 /** @param {boolean} away */
-const cover = away => document.body.classList.toggle("away", away);
+function cover(away) {
+  // The tap that uncovers the page must not press what was under the cover.
+  if (document.body.classList.contains("away")) $$("section:not(#home), dialog").forEach(appeared);
+  document.body.classList.toggle("away", away);
+}
 document.addEventListener("visibilitychange", () => cover(document.hidden));
 addEventListener("blur", () => cover(document.hidden || isPhone.matches));
 for (const type of ["focus", "pointerdown"]) addEventListener(type, () => cover(false));

@@ -13,18 +13,23 @@ const slip = 24; // pixels between the two taps of a finger
 const shownAt = new WeakMap();
 let press = { x: -Infinity, y: -Infinity, at: -Infinity, again: false, ended: true };
 
+/** A page calls it for a part that comes into view by neither attribute.
+ * @param {Node} part */
+export const appeared = part => void shownAt.set(part, performance.now());
+
 new MutationObserver(changes => {
   for (const { target, attributeName, oldValue } of changes) {
-    if (attributeName === "open" && target instanceof HTMLDialogElement) shownAt.set(document.body, performance.now());
-    if (attributeName === "hidden" && oldValue !== null && !(/** @type {HTMLElement} */ (target).hidden)) shownAt.set(target, performance.now());
-    if (!attributeName && target instanceof HTMLButtonElement) shownAt.set(target, performance.now());
+    if (attributeName === "open" && target instanceof HTMLDialogElement) appeared(document.body);
+    if (attributeName === "hidden" && oldValue !== null && !(/** @type {HTMLElement} */ (target).hidden)) appeared(target);
+    if (!attributeName && target instanceof HTMLButtonElement) appeared(target);
   }
 }).observe(document.body, { subtree: true, childList: true, attributeFilter: ["open", "hidden"], attributeOldValue: true });
 
 /** A click that a key has made has no detail, and one that a screen reader has made may have had no press.
+ * A lock is pressed in a hurry, and loses nothing, so it takes every click.
  * @param {MouseEvent} event */
 function isBlind(event) {
-  if (!event.detail) return false;
+  if (!event.detail || isOn(event, "[data-lock]")) return false;
   if (event.detail > 1 || (press.again && !press.ended)) return true;
 
   const aimedAt = (press.ended ? performance.now() : press.at) - reactionTime;
