@@ -14,3 +14,5 @@
 **Tests.** `web.TestEachNewsroomHasItsOwnDraftOfATip`, `TestAClickDoesNothingInADialogThatHasJustOpened`, `TestNoDialogTakesOrPassesOnAClickThatWasNotMeantForIt`, which tries every dialog, and `TestAHeldKeyDoesNotGoOnIntoTheNextDialog`.
 
 **Cost.** Two clicks on one spot within half a second count as one, and a held Enter makes one new line. The page's own endpoint `drafts/tip` is now `drafts/tip/DESK`. Two separate presses of a key are not guarded, but a dialog that only asks starts on *Close*.
+
+An independent tester, a model, then tried hurried clicks and taps in Chromium, and found [bug 920](bug-920-a-tap-on-a-blank-page.md) and [bug 922](bug-922-the-padlock-ignored-clicks.md). No screen reader was tried.

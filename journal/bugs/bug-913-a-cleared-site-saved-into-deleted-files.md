@@ -13,3 +13,5 @@
 **Test.** `site.TestClearingTheBrowsersDataReachesAnOpenPage`, in Chromium and Firefox.
 
 **Cost.** Five look-ups a second, and one for each write. The page makes its files again at once, as for any visitor, so whoever wants no trace must close the tab first.
+
+An independent tester, a model, then tried 25 clearings in quick succession, and one with a second tab waiting, in Chromium. The page started afresh, and a vault that was made afterwards opened in another tab.

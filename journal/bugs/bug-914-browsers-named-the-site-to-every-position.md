@@ -27,3 +27,5 @@ The page shows the network's count only when it is small, since the source's cro
 **Cost.** One more Worker, and one more copy of each message. A host that sends a policy of its own must allow the frame's script, by the hash in `index.html`.
 
 **Left.** Nodes still see a browser's name and languages. A cookie links the connections of one visit, which position 1 can do by its tickets anyway. Whoever watches a visitor's link sees which site it loaded.
+
+An independent tester, a model, then tried hosts that forbid framing or isolate the origin by their headers, and the reader connected. Crashing the frame showed [bug 921](bug-921-the-site-outlived-its-frame.md).

@@ -14,3 +14,5 @@
 
 **Cost.** A lock just after typing takes up to a round, with the text already off the screen. The passphrase now opens drafts too.
 A crash loses the last round's typing. So does turning the site off from a second tab, which now warns of that. Waiting for the save there would have made a source's last write later than a reader's.
+
+An independent tester, a model, then tried a second long tip beside a waiting conversation, and a lock in the middle of an input method's word, and neither lost text. A draft that did not fit showed [bug 923](bug-923-a-sent-draft-came-back.md).

@@ -14,3 +14,5 @@
 **Test.** `site.TestThePageKeepsAPhoneAwakeAndItsVaultAndItsSecrets`.
 
 **Cost.** On a split screen, the page is blank until it is touched.
+
+An independent tester, a model, then tried the blank page with an emulated touch screen, and found [bug 920](bug-920-a-tap-on-a-blank-page.md).

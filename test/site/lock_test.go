@@ -191,3 +191,22 @@ func TestAVisitWithoutANetworkSavesAndLocks(t *testing.T) {
 	p.unlock(passphrase)
 	p.sees(".mine .text", tip)
 }
+
+func TestADraftThatDoesNotFitKeepsNoOtherFromBeingDeleted(t *testing.T) {
+	n := newNewsroom(t, 2*time.Second, shortIssues)
+	h := n.serve()
+	p := n.visitor(h.URL).start().open(h.URL)
+	p.createVault()
+	keep := func(key, text string) {
+		p.eval(fmt.Sprintf(`import("/%s/drafts.js").then(m => m.keepDraft(%q, { text: %s }))`, n.site.Folder, key, text))
+	}
+
+	keep("sent", `"one"`)
+	keep("unsent", `"two"`)
+	keep("tip", `Array.from({ length: 30_000 }, Math.random).join()`)
+	keep("sent", `""`)
+	p.sees("#banners", "cannot be saved")
+	if got := p.eval(`import("/` + n.site.Folder + `/vault.js").then(m => m.storedDrafts())`); got != `{"unsent":{"text":"two"}}` {
+		t.Errorf("the vault holds %.80s", got)
+	}
+}

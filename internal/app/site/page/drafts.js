@@ -43,9 +43,18 @@ export async function keepDraft(key, draft) {
   for (let given = ""; given !== JSON.stringify(own); ) {
     given = JSON.stringify(own);
     const failure = await change("keepDrafts", given).then(() => "", error => sentence(error.message));
+    if (failure && own === texts) await dropDeleted(own).catch(() => {}); // the page already shows a failure
     if (own !== texts) return; // the vault has been locked
     drafts.failure = failure;
   }
   drafts.pending = false;
   vault.changed();
+}
+
+/** A text that does not fit must not keep in the vault another that has been sent, or removed with its conversation.
+ * @param {Record<string, Draft>} own */
+async function dropDeleted(own) {
+  const stored = Object.entries(JSON.parse((await storedDrafts()) || "{}"));
+  const wanted = stored.filter(([key]) => key in own);
+  if (own === texts && wanted.length < stored.length) await change("keepDrafts", JSON.stringify(Object.fromEntries(wanted)));
 }
