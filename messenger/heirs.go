@@ -89,6 +89,8 @@ func (m *Messenger) recall(content contact.TipContent, note convo.Note, name con
 		old := *c.Now()
 		if content.Former != nil && content.Former.Own {
 			old.Restricted = false // they were chosen when the claim was known, so they stand
+		} else {
+			content.Former = nil // it goes on following, through any change that it has missed
 		}
 		content.Continues = c.ID()
 		content.Earlier = &old

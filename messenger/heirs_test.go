@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/harborline/deaddrop/internal/lab/effort"
+	"github.com/harborline/deaddrop/internal/lab/knownbug"
 )
 
 func TestARestrictionOutlastsItsConversation(t *testing.T) {
@@ -246,4 +247,94 @@ func (h *newsroomHistory) compare() {
 			}
 		}
 	}
+}
+
+// withRestrictedSource gives a test an accepted conversation that only Ana may read.
+func withRestrictedSource(t *testing.T, test func(h *newsroomHistory, first *modelled)) {
+	effort.SkipUnlessFull(t)
+	withFixtureOver(t, false, func(b fixture) {
+		h := &newsroomHistory{fixture: b, desk: b.create(Options{Desk: "Desk"}).start(), source: b.create(Options{}).start()}
+		must(h.desk.AddJournalist("Ana"))
+		must(h.desk.AddJournalist("Ben"))
+		first := &modelled{atSource: must(h.source.Knock("", must(h.desk.Card())))}
+		h.arrive(first, nil)
+		check(h.desk.AcceptParked(first.atDesk, ""))
+		check(h.desk.SetReaders(first.atDesk, []string{"Ana"}))
+		test(h, first)
+	})
+}
+
+// reconnect waits for a reconnection that only Ana may see.
+func (h *newsroomHistory) reconnect(from *modelled) *modelled {
+	next := &modelled{atSource: must(h.source.Reconnect(from.atSource, must(h.desk.Card()))), readers: []string{"Ana"}}
+	h.arrive(next, from)
+	return next
+}
+
+func TestAnUnpostedReconnectionCannotBeContinued(t *testing.T) {
+	withRestrictedSource(t, func(h *newsroomHistory, first *modelled) {
+		card := must(h.desk.Card())
+		second := &modelled{atSource: must(h.source.Reconnect(first.atSource, card)), readers: []string{"Ana"}}
+		if _, err := h.source.Reconnect(second.atSource, card); err == nil {
+			h.Fatal("the source claims to continue a conversation that the desk cannot know")
+		}
+
+		h.arrive(second, first)
+		h.reconnect(second)
+	})
+}
+
+func TestADeclinedReconnectionStillFollowsItsConversation(t *testing.T) {
+	for _, meanwhile := range [][]string{nil, {"Ana"}, {"Ana", "Ben"}} {
+		t.Run(fmt.Sprint(meanwhile), func(t *testing.T) {
+			withRestrictedSource(t, func(h *newsroomHistory, first *modelled) {
+				second := h.reconnect(first)
+				check(h.desk.Decline(second.atDesk))
+				check(h.desk.SetReaders(first.atDesk, meanwhile))
+				h.rounds(3)
+
+				check(h.source.KnockAgain(second.atSource))
+				again := &modelled{atSource: second.atSource, readers: meanwhile}
+				h.arrive(again, first)
+				check(h.desk.SetReaders(first.atDesk, []string{"Ben"}))
+				if readers := h.desk.sees(again.atDesk).Readers; !slices.Equal(readers, []string{"Ben"}) {
+					h.Errorf("its readers are %q", readers)
+				}
+			})
+		})
+	}
+}
+
+func TestBugARestrictedReconnectionCoversTheNextOne(t *testing.T) {
+	effort.SkipUnlessFull(t)
+	if knownbug.Fails(t, "Ben sees the request") {
+		return
+	}
+	withRestrictedSource(t, func(h *newsroomHistory, first *modelled) {
+		second := h.reconnect(first)
+		check(h.desk.SetReaders(second.atDesk, []string{"Ana"}))
+		check(h.desk.SetReaders(first.atDesk, nil))
+		h.reconnect(first)
+	})
+}
+
+func TestBugARestrictionOutlastsAReconnectionThatTheDeskHasLost(t *testing.T) {
+	effort.SkipUnlessFull(t)
+	if knownbug.Fails(t, "Ben sees the request") {
+		return
+	}
+	withRestrictedSource(t, func(h *newsroomHistory, first *modelled) {
+		card := must(h.desk.Card())
+		check(h.desk.Close())
+		second := &modelled{atSource: must(h.source.Reconnect(first.atSource, card))}
+		h.until("the tip is posted", func() bool { return h.source.tipState(second.atSource) == TipPosted })
+		h.rounds(3)
+
+		// This stands for boards that have expired.
+		skipped := h.desk.reopen().desk.Progress()
+		skipped.Next = h.desk.round()
+		check(h.desk.put(boardsRecord, encode(skipped)))
+		h.desk.reopen().start()
+		h.reconnect(second)
+	})
 }

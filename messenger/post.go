@@ -220,7 +220,7 @@ func (m *Messenger) Reconnect(id ID, card string) (ID, error) {
 	}
 	old := c.Now()
 	desk, err := convo.ParseCard(m.net, card)
-	if err = cmp.Or(err, old.Usable()); err != nil {
+	if err = cmp.Or(err, old.Continuable()); err != nil {
 		return "", err
 	}
 	if desk.Fingerprint != old.Fingerprint {

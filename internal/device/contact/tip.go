@@ -186,6 +186,15 @@ func (s *Snapshot) Reconnecting() bool {
 	return s.Continues != "" && s.Talk != nil && s.Talk.TipUnreadable()
 }
 
+// Continuable says why a source cannot reconnect from this conversation, if it cannot. A claim names only
+// one conversation, so the desk must be able to learn which one that continues in turn.
+func (s *Snapshot) Continuable() error {
+	if err := s.Usable(); err != nil || !s.Reconnecting() {
+		return err
+	}
+	return errReconnectionWaits
+}
+
 func (s *Snapshot) reconnectionFailed() bool {
 	if !s.Reconnecting() {
 		return false
