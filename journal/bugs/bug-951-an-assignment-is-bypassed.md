@@ -13,3 +13,5 @@
 **Tests.** `messenger.TestJournalistsSeeAndRemoveWhatAModelAllows` and `web.TestAnInvitationIsInItsMakersCare`.
 
 **Cost.** Conversations that journalists began before this fix stay unassigned. Any reader can still remove a conversation that nobody has taken, as [bug 429](bug-429-a-colleague-removes-a-source.md) explains.
+
+An independent tester, a model, then read the fix, and ran its tests four times, once with the race detector. They passed.

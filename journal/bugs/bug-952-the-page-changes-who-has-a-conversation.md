@@ -13,3 +13,5 @@
 **Tests.** `web.TestSavingTheReadersKeepsOneWhoWasRevoked`, `TestAnAssignmentNeedsAConfirmationAndSaysWhyItFails`, `TestTheNoticeOfAClosedConversationGoesWhenItIsBack` and `TestAnEndedConversationIsTheFirstToLoseItsLine`, all in a browser.
 
 **Cost.** An assignment takes one more click.
+
+An independent tester, a model, then ran these tests four times, once with the race detector. They passed.

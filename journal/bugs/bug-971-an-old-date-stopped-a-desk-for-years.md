@@ -13,3 +13,5 @@
 **Tests.** `sleep.TestUntilFollowsAClockThatIsSet` and `messenger.TestADeskThatStartedWithAnOldDateReadsAndTends`. The old loops read the system's clock, which a test cannot set, so the second test passes on the old code. It fails if those loops read the desk's clock and keep their single timer.
 
 **Cost.** A waiting desk wakes every five seconds.
+
+An independent tester, a model, then tried killing and starting a real desk under a date eight years old, and setting its clock. Its answer came within two issues. No tip was sent in that run.

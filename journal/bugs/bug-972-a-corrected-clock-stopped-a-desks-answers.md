@@ -15,3 +15,5 @@ We rejected sealing every answer again after a restore. A source's later keys wo
 **Tests.** `messenger.TestADeskPublishesOnceItsClockIsSet` and `TestADeskThatIsRestoredUnderAWrongClockSealsForTheNextIssue` fail without the fix.
 
 **Cost.** An answer that is sealed again is saved so only with its contact's next write. After a crash before that, it shows as *queued* for one more issue.
+
+An independent tester, a model, then tried seven wrong clocks on a real desk, from eight years slow to three days fast, while it ran, across kills and across restores. Every answer came once and in order, within three issues of the correction.
