@@ -14,4 +14,4 @@
 
 **Cost.** About 50 bytes stay for each restricted source that was removed, for the latest 10,000. Whoever has both the desk's store and the source's can confirm from them that the two once talked. Sources that were removed before this fix are not remembered.
 
-An independent tester, a model, then tried reconnections on the real programs. The restriction held through a removal, a kill and a restore, and through a restart after an early acceptance. Three longer histories broke it: bugs [956](bug-956-a-reconnection-skips-a-link.md), [957](bug-957-a-declined-reconnection-stops-following.md) and [958](bug-958-a-second-reconnection-is-unrestricted.md).
+An independent tester, a model, then tried reconnections on the real programs. The restriction held through a removal, a kill and a restore, through a restart after an early acceptance, and through an upgrade from 358ee502. Three longer histories broke it: bugs [956](bug-956-a-reconnection-skips-a-link.md), [957](bug-957-a-declined-reconnection-stops-following.md) and [958](bug-958-a-second-reconnection-is-unrestricted.md).
