@@ -66,7 +66,7 @@ func TestARemovedWorkersCopiesAreMadeAgain(t *testing.T) {
 }
 
 // Promise: a reply is kept until 24 later rounds have committed with onions, however long that takes. Both
-// of its workers are lost in turn, and removed. A day later, a new edition leaves out those that listed them.
+// of its workers are lost in turn, and removed. A week later, a new edition leaves out those that listed them.
 func TestAReplyOutlastsTheEditionsThatListedItsWorkers(t *testing.T) {
 	effort.SkipUnlessFull(t)
 	t.Parallel()
@@ -98,7 +98,7 @@ func TestAReplyOutlastsTheEditionsThatListedItsWorkers(t *testing.T) {
 		}
 		before := holders()
 
-		w.skip(25 * time.Hour)
+		w.skip(netconf.BoardsArchived + time.Hour)
 		w.change(func() { stopBoth(w, [2]*node{keepers[0], keepers[1]}) })
 		change(func(*netconf.Configuration) {})
 		if w.net.At(1).From == 1 || slices.Equal(holders(), before) {
