@@ -143,6 +143,7 @@ translates them.
 | [big-desk](big-desk.md) | With 5,000 conversations, a restore takes 2 s where it took 10, and `inbox` 3 s where it took 6.5. Syncs were the cost |
 | [large-desk-page](large-desk-page.md) | The page redrew every conversation and message for each key. It now draws the latest 100, and opens a long conversation in 0.35 s where it took 8 |
 | [held-messages](held-messages.md) | A restored store holds what was queued, epoch 0 lasts for a day, and only proven time erases a message |
+| [what-moves-next](what-moves-next.md) | One function says what moves each tip and message next, and a tip borrows a free line |
 | [ratchet](ratchet.md) | Keys step by round, in a tree of hashes: 3.6 µs after a year away, where a chain takes 108 ms. Four bytes of header |
 | [restored-stores](restored-stores.md) | Pieces name a hash of the stream before them, so a restored or copied store is noticed and recovers in a few rounds. The header grows to nine bytes |
 | [lifetimes](lifetimes.md) | Each message carries its lifetime, timers allow for a wrong clock, and a freed page keeps its version, so one old file brings nothing back |
@@ -158,6 +159,7 @@ translates them.
 | [translation](translation.md) | The English text is the key, for Go's sentences too, and a test finds what a catalogue lacks |
 | [watching-a-messenger](watching-a-messenger.md) | Copies of a store must look exactly alike on the wire; ten planted leaks were caught. A source uses 108 MB a month |
 | [scans-in-black-and-white](scans-in-black-and-white.md) | A page of text goes as a PNG of one bit a pixel, unless a threshold would bring out faint detail; JBIG is a third smaller, and no browser shows it |
+| [scans-checked-mark-by-mark](scans-checked-mark-by-mark.md) | A scan's black-and-white form is compared with the picture, and the marks that it gets wrong keep their colours |
 | [files-as-text-and-pixels](files-as-text-and-pixels.md) | Send what a file shows. PDFium in WebAssembly beat a pure-Go reader, at 9.8 MB; a character that changes no pixel is hidden |
 | [tips](tips.md) | A first message on the boards: 33 rounds for 1,000 characters, under ML-KEM, and with no write at the desk that depends on it |
 | [vaults](vaults.md) | A source's messenger inside a reader: who stores it and when, row locators, and the size of the crowd |
@@ -184,6 +186,8 @@ translates them.
 |---|---|
 | [set-up](set-up.md) | Three operators sign files that any channel can carry, with a tool that answers ten tricks of the other two |
 | [watching-a-desk](watching-a-desk.md) | A desk has a health address with one bit, and its owner a record of who removed or exported something |
+| [who-has-a-source](who-has-a-source.md) | One rule says who may read and remove a source's conversations, wherever the source returns |
+| [short-identifiers](short-identifiers.md) | Every short ID, what its collision does, and which must widen |
 | [sizing](sizing.md) | One rule for machines, and one script that installs and restarts a position |
 | [reference-cluster](reference-cluster.md) | Where the time goes on separate machines, with spares, a probe and one pace |
 | [inventory](inventory.md) | One file of named nodes replaces four commands, and six commands lead to running nodes. The code did not get smaller |

@@ -321,7 +321,7 @@ Several pages also say what the fix leaves. The manual lists the [open ones](../
 | 312 | [Many shards for each worker made rounds abort](bug-312-many-shards-block-their-workers.md) | fixed |
 | 313 | [Uploads are refused as *full* without a flood](bug-313-full-without-a-flood.md) | **open in part** |
 | 314 | [A replica that has lost both its log and its database passed for a new member](bug-314-a-lost-member-folder-passes-for-new.md) | fixed |
-| 315 | [Clients believed some denials without proof, and missed some revocations](bug-315-what-clients-still-believe.md) | **open in part** |
+| 315 | [Clients believed some denials without proof, and missed some revocations](bug-315-what-clients-still-believe.md) | fixed |
 | 316 | [Silent gateways in a row cost TLS clients rounds](bug-316-silent-gateways-in-a-row.md) | fixed |
 | 317 | [Spare answers kept a round's secret and its cells](bug-317-spare-answers-are-not-erased.md) | fixed |
 | 318 | [Nodes dialled a revoked peer without a pause](bug-318-revoked-peers-are-dialled-without-pause.md) | fixed |
@@ -359,7 +359,7 @@ Several pages also say what the fix leaves. The manual lists the [open ones](../
 | 352 | [The page said "Connected" while every round was missed](bug-352-connected-while-rounds-are-missed.md) | fixed |
 | 353 | [A sheet's text was sent although a neighbour's fill or its row's height hid it](bug-353-cell-beyond-its-room.md) | fixed |
 | 354 | [A condition's number format was ignored, and simple conditions marked visible cells](bug-354-condition-changes-format.md) | fixed |
-| 355 | [Text under a shape that is anchored in a header was sent](bug-355-shape-in-a-header.md) | **open in part** |
+| 355 | [Text under a shape that is anchored in a header was sent](bug-355-shape-in-a-header.md) | fixed |
 | 356 | [White text was sent although its inherited fill was set to none](bug-356-fill-set-to-none.md) | fixed |
 | 357 | [A PDF's words, cells and amounts left their places](bug-357-pdf-order-of-painting.md) | **open in part** |
 | 358 | [A PDF's drawn check boxes and pale strikes vanished](bug-358-pdf-boxes-and-pale-lines.md) | fixed |
@@ -399,17 +399,17 @@ Several pages also say what the fix leaves. The manual lists the [open ones](../
 | 392 | [A restored source could erase the keys of a renewal that its desk had taken](bug-392-a-restore-erases-a-finished-renewal.md) | fixed |
 | 393 | [A gateway could send one more denial than it was asked for](bug-393-an-extra-denial-after-a-stall.md) | fixed |
 | 394 | [A scheduled read could fall between two steps of a test](bug-394-a-scheduled-read-inside-a-test.md) | fixed |
-| 401 | [Some narrow links abort every round, and nobody is shed](bug-401-narrow-links-that-shed-nobody.md) | **open** |
-| 402 | [A zone's failure could make boards unreadable](bug-402-both-homes-in-one-zone.md) | fixed |
-| 404 | [The test of a closing tab failed on a starved machine](bug-404-a-closing-tab-is-killed.md) | fixed |
-| 405 | [A desk that was listed again called answers *published* that were in no block](bug-405-a-new-listing-revives-published.md) | fixed |
 | 395 | [A reconnection that the desk had confirmed was called failed](bug-395-a-reconnection-is-judged-by-its-own-pieces.md) | fixed |
 | 396 | [A restored reconnection talked before its tip, and every journalist could read it](bug-396-a-restored-reconnection-talks-first.md) | fixed |
 | 397 | [A request to continue a restricted conversation could be open to every journalist](bug-397-a-request-loses-its-restriction.md) | fixed |
 | 398 | [Reconnecting a conversation that was parked by hand brought the source to its mailbox](bug-398-a-reconnection-leaves-its-parking.md) | fixed |
 | 399 | [A desk tried only once to finish changing its spool's key](bug-399-the-spools-key-is-tried-once.md) | fixed |
 | 400 | [A folder that was put back could erase the keys of a renewal that its desk had taken](bug-400-a-cancelled-renewal-in-a-folder-put-back.md) | fixed |
+| 401 | [Some narrow links abort every round, and nobody is shed](bug-401-narrow-links-that-shed-nobody.md) | **open** |
+| 402 | [A zone's failure could make boards unreadable](bug-402-both-homes-in-one-zone.md) | fixed |
 | 403 | [A source was advised to post a receipt that ended its conversation](bug-403-a-receipt-ends-a-recovery.md) | fixed |
+| 404 | [The test of a closing tab failed on a starved machine](bug-404-a-closing-tab-is-killed.md) | fixed |
+| 405 | [A desk that was listed again called answers *published* that were in no block](bug-405-a-new-listing-revives-published.md) | fixed |
 | 406 | [A replica with a full disk was ready, and `status` counted on it](bug-406-a-full-replica-is-ready.md) | fixed |
 | 407 | [`status` called a position stalled if its own machine's clock was wrong](bug-407-status-trusts-its-own-clock.md) | fixed |
 | 408 | [Over a slow link, `status` invented faults of the gateways](bug-408-status-over-a-slow-link.md) | fixed |
@@ -461,15 +461,113 @@ Several pages also say what the fix leaves. The manual lists the [open ones](../
 | 530 | [A gateway dropped most claims that came for one shard at once](bug-530-claims-for-one-shard-are-dropped.md) | fixed |
 | 540 | [A skipped probe could show when a step of the last position ended](bug-540-a-skipped-probe-times-a-secret-step.md) | fixed |
 | 541 | [The probe took work from healthy machines, and gave it back to slow ones](bug-541-the-probe-misjudges-busy-machines.md) | fixed |
+| 570 | [Two limits missed the WebSocket port](bug-570-two-limits-missed-the-websocket-port.md) | fixed |
+| 600 | [A connection with a call under way counted as silent](bug-600-a-busy-connection-counts-as-silent.md) | fixed |
+| 620 | [Gateways that shared a tunnel left it half idle](bug-620-gateways-that-share-a-tunnel.md) | fixed |
 | 635 | [When all workers were starved at once, the first to notice was ejected](bug-635-the-first-of-many-starved-workers-is-ejected.md) | fixed |
 | 636 | [A machine with a full link was sometimes not called slow](bug-636-a-choked-machine-keeps-its-clients.md) | fixed |
 | 650 | [Links that could carry every upload collapsed](bug-650-hedged-claims-and-silence-collapse-a-narrow-link.md) | fixed |
 | 665 | [A claim from just before the commit was left out as a second copy](bug-665-claims-before-the-commit-are-left-out.md) | fixed |
 | 666 | [A client ignored a busy gateway's key, and dialled](bug-666-late-keys-are-ignored.md) | fixed |
+| 680 | [A stolen gateway could silence other gateways' clients](bug-680-a-stolen-backup-silences-clients.md) | fixed |
+| 681 | [A flood of claims stopped all second copies](bug-681-claims-stop-second-copies.md) | fixed |
+| 682 | [A jam that a flood caused refused honest clients](bug-682-a-jam-favours-a-flood.md) | fixed |
 | 780 | [After a jam, too many clients were shed, and then all came back into another](bug-780-a-second-collapse.md) | fixed in part |
 | 781 | [A noisy probe sent a healthy gateway's clients away](bug-781-noise-sends-clients-away.md) | fixed |
 | 790 | [Under overload, a lost reply had only three claims in two periods](bug-790-too-few-claims-in-two-periods.md) | fixed |
+| 791 | [After a burst of drops, a gateway's pace stayed low for seconds](bug-791-a-cut-rate-recovers-slowly.md) | fixed |
+| 792 | [A client that had moved could send its first claim to the zone that had failed](bug-792-a-stale-backup-is-claimed-first.md) | fixed |
+| 793 | [While a crowd jams a machine's tunnel, a lost reply cannot be claimed](bug-793-replies-wait-for-a-jammed-tunnel.md) | **open** |
 | 810 | [During an upgrade, `status` called a working position stalled](bug-810-status-calls-an-upgrade-a-stall.md) | fixed |
 | 820 | [The page redrew a whole desk for each key](bug-820-the-page-redraws-a-whole-desk.md) | fixed |
 | 830 | [With a long period, nothing kept a TLS connection open behind a NAT](bug-830-no-keep-alive-in-a-long-period.md) | fixed |
 | 831 | [A stolen gateway could keep a new client asking it for key halves](bug-831-false-halves-hold-a-newcomer.md) | fixed |
+| 832 | [A desk took two sources for one if their short IDs collided](bug-832-two-sources-with-one-short-id.md) | fixed |
+| 833 | [The table servers' fault test read a block that was never confirmed](bug-833-the-table-test-reads-an-unconfirmed-block.md) | fixed |
+| 834 | [A client that had lost its first claims waited half a period for the next](bug-834-a-long-wait-after-lost-claims.md) | fixed |
+| 835 | [A small network took seven rounds to let everybody back after an overload](bug-835-a-starved-small-gateway-remembers-a-jam.md) | fixed |
+| 836 | [The audit's paused nodes died when its shell ended](bug-836-the-audit-dies-with-its-shell.md) | fixed |
+| 837 | [Tests with short rounds failed while the disk stalled for minutes](bug-837-the-disk-stalls-for-minutes.md) | **open in part** |
+| 838 | [A message is not shown if it draws the ID of an earlier one](bug-838-a-records-id-collides.md) | **open** |
+| 839 | [Under torsocks, deaddrop connected directly](bug-839-torsocks-is-bypassed.md) | fixed |
+| 840 | [The manual's nginx block logged clients' addresses](bug-840-the-proxys-error-log-names-clients.md) | fixed |
+| 841 | [`position install --new-network` started no ledger on a freshly formatted disk](bug-841-no-ledger-on-a-fresh-disk.md) | fixed |
+| 842 | [An outage of most of another position's workers shed clients](bug-842-an-outage-of-most-workers-sheds-clients.md) | **open in part** |
+| 843 | [A gateway with a fast clock told its clients no crowd](bug-843-a-fast-clock-hides-the-crowd.md) | fixed |
+| 844 | [Two workers on one machine counted as two zones](bug-844-two-workers-on-one-machine.md) | fixed |
+| 845 | [A replaced gateway was ready, and had no WebSocket](bug-845-a-ready-gateway-without-its-websocket.md) | fixed |
+| 846 | [Nobody was paged when the gateways' ports were closed to clients](bug-846-closed-ports-page-nobody.md) | **open in part** |
+| 847 | [`doctor` passes a disk that has too little room for all of its nodes](bug-847-doctor-passes-a-shared-disk.md) | **open** |
+| 848 | [The runbook's firewall dropped every upload by datagram](bug-848-the-runbooks-firewall-drops-uploads.md) | fixed |
+| 849 | [A test of forgotten editions no longer forgot any](bug-849-a-test-outlived-too-few-editions.md) | fixed |
+| 850 | [Text that followed a renewal by post went under the old keys](bug-850-text-after-a-renewal-used-the-old-keys.md) | fixed |
+| 851 | [Two sources could have one name](bug-851-two-sources-had-one-name.md) | fixed |
+| 852 | [A tip without a line never left, and was shown as sending](bug-852-a-tip-without-a-line-never-left.md) | fixed |
+| 853 | [Knocking again posted none of the tip](bug-853-knocking-again-posted-no-tip.md) | fixed |
+| 854 | [A desk showed a tip, and said that none of it could be read](bug-854-a-desk-called-a-tip-that-it-showed-unreadable.md) | fixed |
+| 855 | [A refused text was promised a line, and a delivered one was offered a post](bug-855-refusals-and-offers-that-were-false.md) | fixed |
+| 856 | [A repeated tip left although its user had parked it](bug-856-a-parked-repeat-of-a-tip-still-left.md) | fixed |
+| 857 | [After a knock on a borrowed line, nothing said that the answer needs a line](bug-857-a-borrowed-knock-never-heard-its-answer.md) | fixed |
+| 870 | [A desk that was off for a weekend lost its tips](bug-870-a-weekend-loses-tips.md) | **open in part** |
+| 871 | [A source that paid after a brief tip stayed hidden among the junk](bug-871-a-later-payment-did-not-count.md) | fixed |
+| 872 | [A desk that was upgraded after the gateways lost the brief tips of that time](bug-872-an-upgraded-desk-lost-brief-tips.md) | fixed |
+| 873 | [A published answer was lost with the two servers that took it](bug-873-an-answer-was-lost-with-two-servers.md) | fixed |
+| 874 | [A short pause of one position's table servers spoiled a whole issue](bug-874-a-pause-spoiled-an-issue.md) | fixed |
+| 875 | [A short restart of a desk skipped an issue, and nothing said so](bug-875-a-restart-skipped-an-issue.md) | fixed |
+| 876 | [`status` called a working desk broken for hours after an outage](bug-876-status-failed-long-after-an-outage.md) | fixed |
+| 877 | [Boards that were gone kept a returning desk from its tips for hours](bug-877-gone-boards-starved-a-returning-desk.md) | fixed |
+| 878 | [A large network could draft no edition for up to a week](bug-878-a-week-of-editions-was-too-large.md) | fixed |
+| 879 | [Gateways that an edition added made readers skip boards](bug-879-added-gateways-hid-boards.md) | fixed |
+| 880 | [Gateways that lose their disks in turn lose the boards that the workers no longer have](bug-880-old-boards-are-not-repaired.md) | **open** |
+| 881 | [A gateway's old boards could make the worker beside it refuse uploads](bug-881-old-boards-could-fill-a-workers-disk.md) | fixed |
+| 890 | [A block's pilots showed which locators had rows](bug-890-pilots-show-a-source.md) | fixed |
+| 891 | [Whoever has a conversation with a desk can test a seized locator](bug-891-another-source-can-test-a-locator.md) | **open** |
+| 892 | [A visit that began offline stored nothing, and could not lock](bug-892-an-offline-visit-stores-nothing.md) | fixed |
+| 893 | [A vault with two conversations could fail to read one's answers, visit after visit](bug-893-a-vault-never-reads-one-conversation.md) | fixed |
+| 894 | [One failed write dropped a read's answer, and left a false warning](bug-894-a-failed-write-drops-a-read.md) | fixed |
+| 895 | [An erased vault left its conversation's locator in the storage](bug-895-an-erased-vault-leaves-its-locator.md) | fixed |
+| 896 | [A damaged vault was silently replaced](bug-896-a-damaged-vault-is-silently-replaced.md) | fixed |
+| 897 | [A watcher could tell `cover` from a messenger](bug-897-a-watcher-tells-cover-from-a-messenger.md) | fixed |
+| 898 | [A line whose store hung stayed *connected*](bug-898-a-hung-store-stays-connected.md) | fixed |
+| 899 | [Removing a conversation crashed a vault's program](bug-899-removing-crashed-a-vault.md) | fixed |
+| 900 | [An emptied vault was silently replaced, and neighbouring losses were not mended](bug-900-two-kinds-of-damage-to-a-vault.md) | fixed |
+| 910 | [A double click sent an unfinished tip to another newsroom](bug-910-a-double-click-sent-a-tip-to-another-newsroom.md) | fixed |
+| 911 | [After a lock, Undo brought back the passphrase and the tip](bug-911-undo-brought-back-what-a-lock-had-hidden.md) | fixed |
+| 912 | [A tip that could not leave kept the site unlocked](bug-912-a-stuck-tip-kept-the-site-unlocked.md) | fixed |
+| 913 | [After the browser's data was cleared, the open site saved into deleted files](bug-913-a-cleared-site-saved-into-deleted-files.md) | fixed |
+| 914 | [Browsers named the newsroom's site to every position, and kept their cookies](bug-914-browsers-named-the-site-to-every-position.md) | **open in part** |
+| 915 | [The site lost unsent text at a reload or a lock](bug-915-the-site-lost-unsent-text.md) | fixed |
+| 916 | [The site misjudged phones in four ways](bug-916-the-site-misjudged-phones.md) | fixed |
+| 917 | [Closing the tab before it said Locked left the page unlocked](bug-917-closing-a-tab-undid-the-padlock.md) | fixed |
+| 918 | [A browser's own records can show a source](bug-918-a-browser-offers-to-save-the-passphrase.md) | **open** |
+| 919 | [Smaller faults of the readers' site](bug-919-smaller-faults-of-the-site.md) | **open in part** |
+| 920 | [The tap that uncovered a blank page sent the tip](bug-920-a-tap-on-a-blank-page.md) | fixed |
+| 921 | [The site never connected again once its frame had died](bug-921-the-site-outlived-its-frame.md) | fixed |
+| 922 | [The padlock ignored hurried clicks](bug-922-the-padlock-ignored-clicks.md) | fixed |
+| 923 | [Beside a draft that did not fit, a sent reply came back](bug-923-a-sent-draft-came-back.md) | fixed |
+| 930 | [A highlighted or shaded line of a scan was sent as a black bar](bug-930-highlight-turns-black.md) | fixed |
+| 931 | [A pale stamp or a pencil line vanished from a scan](bug-931-stamp-vanishes.md) | fixed |
+| 932 | [A scan on coloured paper, or one that was half blacked out, was sent illegible](bug-932-coloured-or-half-black-scan.md) | fixed |
+| 933 | [The size of a scan ignored the size of its print](bug-933-scan-size-ignores-print.md) | fixed |
+| 934 | [The preview of a scan was too small to check for a name](bug-934-scan-preview-too-small.md) | fixed |
+| 935 | [A scanned page in an office file left no mark](bug-935-scan-in-an-office-file.md) | fixed |
+| 936 | [In doubt, the office readers sent text that may be hidden](bug-936-doubt-sent-hidden-text.md) | fixed |
+| 937 | [A name under a navy, red or grey marker was legible in a scan](bug-937-print-under-a-coloured-marker.md) | fixed |
+| 938 | [A printer's tracking dots arrived from a JPEG or a cropped scan](bug-938-tracking-dots-in-a-jpeg.md) | **open in part** |
+| 939 | [A dark photograph in a scanned page was sent as a black rectangle](bug-939-dark-photograph-turns-black.md) | fixed |
+| 940 | [Print that shows through correction tape or a light marker is sent](bug-940-print-under-correction-tape.md) | **open** |
+| 950 | [A restricted source that came back after a removal was shown to every journalist](bug-950-a-restriction-ends-with-its-conversation.md) | fixed |
+| 951 | [A journalist could hide or remove what was in a colleague's care](bug-951-an-assignment-is-bypassed.md) | fixed |
+| 952 | [The desk's page lifted a restriction, or gave a conversation away, unasked](bug-952-the-page-changes-who-has-a-conversation.md) | fixed |
+| 953 | [The activity log counted saves and backups that never happened](bug-953-the-activity-log-counts-what-nobody-did.md) | fixed |
+| 954 | [`deaddrop status` changed a store's folder after a crash](bug-954-status-tidies-the-folder.md) | fixed |
+| 955 | [A thread left out a message without saying so, and a journalist could pass for the owner](bug-955-a-desk-misleads-its-journalists.md) | fixed |
+| 956 | [A restricted source that reconnected twice was shown to every journalist](bug-956-a-reconnection-skips-a-link.md) | **open in part** |
+| 957 | [A declined reconnection came back, and kept a reader who was then taken off](bug-957-a-declined-reconnection-stops-following.md) | fixed |
+| 958 | [A restriction on a reconnection does not cover the next one from the same conversation](bug-958-a-second-reconnection-is-unrestricted.md) | **open** |
+| 970 | [A desk skipped a post that followed a renewal, and the source was not told](bug-970-a-post-after-a-late-renewal-was-skipped.md) | fixed |
+| 971 | [A desk that started with an old date never read a board again](bug-971-an-old-date-stopped-a-desk-for-years.md) | fixed |
+| 972 | [A desk's answers stopped for as long as its clock had been ahead](bug-972-a-corrected-clock-stopped-a-desks-answers.md) | fixed |
+| 973 | [A store that could not be read was called repaired, and had no backup](bug-973-an-unreadable-store-was-called-repaired.md) | fixed |
+| 974 | [A tip paid the price of an old edition, and arrived unpaid](bug-974-a-tip-paid-an-old-price.md) | fixed |
+| 975 | [A knock that was written under a clock a month slow never left](bug-975-a-knock-from-a-slow-clock-never-left.md) | fixed |
