@@ -133,7 +133,7 @@ This review is by an independent reviewer, a model, which wrote none of the chan
 
 ### The simulator's excuse for a late client
 
-405396e6 excuses a client that is later than 15 s if the simulator has spoiled four of its requests ([bug 834](bugs/bug-834-a-long-wait-after-lost-claims.md)). The old check was wrong, since no timetable meets a limit against random loss.
+73841e36 excuses a client that is later than 15 s if the simulator has spoiled four of its requests ([bug 834](bugs/bug-834-a-long-wait-after-lost-claims.md)). The old check was wrong, since no timetable meets a limit against random loss.
 **The new one was weaker.** Its twin in `core` shows that a client sends further claims, but not that a gateway answers them, or that the client takes the answers.
 
 `sim.TestAClientThatLosesManyOutcomesStillMeetsTheLimit` now loses every outcome for 11 s after a deadline, or for 9 s with a dead gateway, and excuses nobody. It passed 40 runs of 40, and its latest reply came after 13.03 s.
@@ -181,4 +181,4 @@ So the excuse hid 3 of 12 late clients, but no whole fault. With the new test, t
 | `extract.TestBugExactlyWhatALayoutWouldShowIsSent` | Four of its five cases became ordinary tests. The Hebrew one now accepts that the whole cell is left out, so nothing tracks that its visible words are not sent. |
 | `messenger.TestARestrictedConversationDoesNotExistForOthers`, and the tests of reconnections | A request is now hidden from colleagues while its tip arrives, so the first ends its tips beforehand. The others are stricter. |
 
-We read the other changes to existing tests up to a7b6a3ab, and found no weaker assertion.
+We read the other changes to existing tests up to 8c6073fa, and found no weaker assertion.

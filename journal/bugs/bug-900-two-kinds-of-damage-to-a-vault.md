@@ -2,7 +2,7 @@
 
 **Fixed.** Both were left by the fix of [bug 896](bug-896-a-damaged-vault-is-silently-replaced.md).
 
-**Found by** an independent tester, a model, at 4da2f0df.
+**Found by** an independent tester, a model, at 9e6abe4c.
 
 **How it showed.**
 
