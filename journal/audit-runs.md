@@ -2,6 +2,11 @@
 
 [docs/promises.md](../docs/promises.md#the-verdicts) has the present verdicts, and [audit/README.md](../audit/README.md) says how to run the check.
 
+## After the fixes for tips, vaults and boards
+
+Run 171 was the standard plan with seed 9522 on 30cc31eb, on eight cores of its own and with its folder in memory. It had no violation, and all 29 rounds that had to commit did. The developers ran it.
+The plan `crowd`, which showed [bug 835](bugs/bug-835-a-starved-small-gateway-remembers-a-jam.md), has not been run again.
+
 ## With arrivals and browsers
 
 **The problem.** The audit's clients never left, none used a WebSocket, and no network had table servers beside the recorded load. The site's own tests have no failing servers.
