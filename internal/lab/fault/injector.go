@@ -73,7 +73,7 @@ func Install(c *cluster.Cluster, w workload.Workload, records string) (*Injector
 			b.skew(netconf.ID{Position: p, Role: netconf.Replica, Index: s.Replica}, s.By)
 		}
 	}
-	if b.any(func(f workload.Fault) bool {
+	if b.Watches() && b.any(func(f workload.Fault) bool {
 		return f.Position[0] == 1 && (f.What.Cuts() || f.What == workload.PowerLoss)
 	}) {
 		b.Gates = filepath.Join(b.dir, "gates")

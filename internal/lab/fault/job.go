@@ -253,14 +253,24 @@ func (j *job) strike(ctx context.Context) (repair func() error, err error) {
 		return j.reduce()
 	case workload.PowerLoss:
 		j.note(func(o *Outcome) { o.Partly = "unsynced writes were not lost, which takes a real machine" })
-		heal, err := j.cut(j.between())
-		time.Sleep(2 * netem.GatePoll) // or clients would see resets
+		heal, err := j.silence()
 		j.kill()
 		return func() error { return errors.Join(j.revive(), heal()) }, err
 	case workload.ChangedBatch:
 		return j.changeBatch()
 	}
 	return j.cut(j.between())
+}
+
+// silence keeps the victims' peers and clients from hearing them, so that a kill resets no connection.
+func (j *job) silence() (heal func() error, err error) {
+	if !j.Watches() {
+		mute := func(n int) error { return j.each(func(v *victim) error { return v.Host().Mute(n) }) }
+		return func() error { return mute(-1) }, mute(1)
+	}
+	heal, err = j.cut(j.between())
+	time.Sleep(2 * netem.GatePoll) // until the clients' gates have seen the cut
+	return heal, err
 }
 
 // needs marks the fault as not run unless some victim has one of the roles.

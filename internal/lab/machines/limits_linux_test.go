@@ -4,6 +4,7 @@ package machines
 
 import (
 	"bufio"
+	"errors"
 	"io"
 	"net"
 	"os"
@@ -102,6 +103,35 @@ func TestAMachineKeepsToItsLimits(t *testing.T) {
 	used, took := spin.ProcessState.UserTime(), time.Since(began)
 	if used == 0 || used > took/5+50*time.Millisecond {
 		t.Errorf("with a tenth of a core, a process got %v in %v", used, took)
+	}
+}
+
+func TestAMutedMachineResetsNothing(t *testing.T) {
+	if cmd := inChild(t); cmd != nil {
+		if out, err := cmd.CombinedOutput(); err != nil {
+			t.Fatalf("%v\n%s", err, out)
+		}
+		return
+	}
+	m := oneMachine(t, workload.MachineLimits{AllPackets: 3000})
+	far, near := streams(t, m)
+	unused := m.Address()
+
+	for _, n := range []int{1, 1, -1} {
+		must(t, m.Mute(n))
+	}
+	must(t, far.Close())
+	must(t, near.SetReadDeadline(time.Now().Add(200*time.Millisecond)))
+	if _, err := near.Read(make([]byte, 1)); !os.IsTimeout(err) {
+		t.Errorf("a client's read ended with %v", err)
+	}
+	if _, err := net.DialTimeout("tcp", unused, 200*time.Millisecond); !os.IsTimeout(err) {
+		t.Errorf("a server's dial ended with %v", err)
+	}
+
+	must(t, m.Mute(-1))
+	if _, err := net.Dial("tcp", unused); !errors.Is(err, syscall.ECONNREFUSED) {
+		t.Errorf("afterwards, a dial ended with %v", err)
 	}
 }
 

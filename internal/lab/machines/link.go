@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"net/netip"
 	"os"
 	"os/exec"
 	"strings"
@@ -92,6 +93,22 @@ func (m *Machine) digTunnel() error {
 		return fmt.Sprintf("filter add dev %s %s u32 match u32 0 0 action mirred egress redirect dev %s", m.port(), direction, m.tunnel())
 	}
 	return batch(exec.Command("tc"), fmt.Sprintf("qdisc add dev %s clsact", m.port()), redirect("ingress"), redirect("egress"))
+}
+
+// Mute adds n, which is 1 or -1, to the number of faults for which the machine sends nothing over its link, not
+// even a reset. It still answers ARP, so its peers get no error from their own kernels either.
+func (m *Machine) Mute(n int) error {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.muted += n
+	verb := "replace"
+	if m.muted == 0 {
+		verb = "delete"
+	}
+
+	// These are more specific than the machine's own routes.
+	servers := netip.PrefixFrom(address(mainNetwork, 0), networkBits+1).Masked()
+	return batch(m.inside("ip"), fmt.Sprintf("route %s blackhole %v", verb, servers), fmt.Sprintf("route %s blackhole %v", verb, Clients))
 }
 
 // shape gives the machine 1/factor of its link. Its queues keep their lengths.

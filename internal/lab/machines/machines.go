@@ -68,6 +68,7 @@ type Machine struct {
 
 	mu    sync.Mutex
 	ports int
+	muted int
 }
 
 // New makes the machines. The process must have called Isolate, and must call Close.

@@ -69,5 +69,8 @@ func (f Fault) NeedsProxies() bool {
 	if f.When.Stage != "" && f.When.Stage != Commit && !seenByClients {
 		return true
 	}
-	return f.What.Cuts() || f.What == PowerLoss || f.What == Skewed || f.What == ChangedBatch
+	if f.What == PowerLoss { // the kernel can silence a machine, but not one of its nodes
+		return !f.Whole && f.Who != Machine && f.Who != Zone && f.Who != All
+	}
+	return f.What.Cuts() || f.What == Skewed || f.What == ChangedBatch
 }

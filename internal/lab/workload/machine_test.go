@@ -31,10 +31,12 @@ func TestMachinesGetProxiesOnlyIfTheyNeedThem(t *testing.T) {
 		`fault = [{what = "kill"}, {what = "pause", when = "commit"}, {what = "narrow", when = "half_input"}]`: false,
 		`fault = [{what = "narrow", when = "half_input", position = "all"}]`:                                   true,
 		`fault = [{what = "kill", when = "first_output"}]`:                                                     true,
-		`fault = [{what = "cut"}]`:        true,
-		`fault = [{what = "power_loss"}]`: true,
-		`links.delay = "40ms"`:            true,
-		`skew = [{by = "1s"}]`:            true,
+		`fault = [{what = "cut"}]`: true,
+		`fault = [{what = "power_loss"}, {what = "power_loss", who = "zone"}]`: false,
+		`fault = [{what = "power_loss", who = "leader", whole = true}]`:        false,
+		`fault = [{what = "power_loss", who = "worker"}]`:                      true,
+		`links.delay = "40ms"`: true,
+		`skew = [{by = "1s"}]`: true,
 	} {
 		w, err := Parse([]byte("machine.cores = 1\n" + text))
 		if err != nil || w.NeedsProxies() != want {
