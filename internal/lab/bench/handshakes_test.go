@@ -18,7 +18,7 @@ func TestASteadyRoundMakesNoHandshakeBetweenServers(t *testing.T) {
 	if r.ByEndpoint["append"] == 0 || r.ByEndpoint["echo"] == 0 || r.ByEndpoint["stats"] != 0 {
 		t.Errorf("want the servers' calls by endpoint, without the operator's: %#v", r.ByEndpoint)
 	}
-	if s.Traffic(t.Context()).Handshakes == 0 {
-		t.Error("the handshakes at the start were not counted")
+	if atStart := s.Traffic(t.Context()); atStart.Handshakes == 0 || atStart.Dials["first_use"] == 0 {
+		t.Error("the handshakes and dials at the start were not counted")
 	}
 }

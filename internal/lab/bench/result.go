@@ -13,7 +13,6 @@ import (
 	"github.com/harborline/deaddrop/internal/lab/cluster"
 	"github.com/harborline/deaddrop/internal/lab/load"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
-	"github.com/harborline/deaddrop/internal/server/api"
 )
 
 // Seconds is a latency. JSON has no infinity, so an infinite one is null.
@@ -88,6 +87,7 @@ type Result struct {
 	Calls          int64        `json:"server_calls_per_round"`
 	ByEndpoint     CallCounts   `json:"server_calls_by_endpoint,omitempty"`
 	Handshakes     float64      `json:"server_handshakes_per_round"`
+	Dials          DialCounts   `json:"server_dials_by_reason,omitempty"`
 	Growth         *Growth      `json:"growth,omitempty"`
 	TableFigures
 	VisitFigures
@@ -118,7 +118,8 @@ func Summarise(spec load.Spec, n *netconf.Network, report *check.Report, cost Co
 		GeneratorDrops: report.Overflows,
 		WANBytes:       cost.Traffic.WANBytes / int64(w.Rounds),
 		Calls:          cost.Traffic.Calls / int64(w.Rounds),
-		ByEndpoint:     callsPerRound(cost.Traffic, w.Rounds),
+		ByEndpoint:     callsPerRound(cost.Traffic.ByEndpoint, w.Rounds),
+		Dials:          dialsPerRound(cost.Traffic.Dials, w.Rounds),
 		Handshakes:     float64(cost.Traffic.Handshakes) / float64(w.Rounds),
 		FaultReport:    FaultReport{NotRun: append(w.TrafficNotRun(), prefixes.NotRun...), Rows: rows(report.Rounds[w.Warmup:], cost, w.Direct)},
 	}
@@ -187,6 +188,7 @@ func (r *Result) String() string {
 		r.ServerCPU, float64(r.WANBytes)/1e6, float64(r.ServerPeakRSS)/1e6)
 	fmt.Fprintf(&s, "            %d calls and %.1f handshakes between them a round\n", r.Calls, r.Handshakes)
 	fmt.Fprintf(&s, "            most of them: %v\n", r.ByEndpoint)
+	fmt.Fprintf(&s, "            dials by workers and replicas: %v\n", r.Dials)
 	if !r.Direct {
 		fmt.Fprintf(&s, "gateways    %d of the servers, with %.1f of those CPU-seconds and %.0f MB of that memory\n",
 			r.Gateways, r.GatewayCPU, float64(r.GatewayPeakRSS)/1e6)
@@ -216,7 +218,7 @@ type Costs struct {
 	// These are in bytes.
 	PeakRSS, GatewayPeakRSS int64
 
-	Traffic api.Traffic // between the servers
+	Traffic cluster.Traffic // between the servers
 
 	Table TableCosts
 }
@@ -250,7 +252,7 @@ func measureLaunch(ctx context.Context, c *cluster.Cluster, firstUpload time.Tim
 func measure(ctx context.Context, c *cluster.Cluster, first, last uint64) (Costs, error) {
 	cost := Costs{CPU: map[uint64]CPUTime{}}
 	var before CPUTime
-	var atFirst api.Traffic
+	var atFirst cluster.Traffic
 	for round := first; round <= last+1; round++ {
 		if !sleep.For(ctx, time.Until(c.Net.Prepare(round))-c.Net.Period/100) {
 			return Costs{}, ctx.Err()

@@ -14,7 +14,6 @@ import (
 	"github.com/harborline/deaddrop/internal/lab/proc"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
-	"github.com/harborline/deaddrop/internal/server/api"
 	"github.com/harborline/deaddrop/internal/server/config"
 )
 
@@ -38,7 +37,7 @@ type Node struct {
 	process *proc.Process // the latest, running or not
 	earlier proc.Usage    // the usage of the earlier processes
 
-	stats, earlierStats api.Traffic // of the latest and the earlier processes
+	stats, earlierStats Traffic // of the latest and the earlier processes
 }
 
 // Config is the path of the node's file.
@@ -105,7 +104,7 @@ func (n *Node) Start() error {
 	n.earlier = n.usage()
 	n.process = p
 	n.earlierStats = n.earlierStats.Plus(n.stats)
-	n.stats = api.Traffic{}
+	n.stats = Traffic{}
 
 	go func() {
 		<-p.Done()

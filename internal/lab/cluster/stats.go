@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"io/fs"
+	"maps"
 	"path/filepath"
 	"sync"
 
@@ -11,11 +12,38 @@ import (
 	"github.com/harborline/deaddrop/internal/server/api"
 )
 
+// A Traffic is a node's answer to api.Stats, or a sum of them.
+type Traffic api.Traffic
+
+// Plus returns the sum of two counts.
+func (s Traffic) Plus(t Traffic) Traffic { return s.add(t, +1) }
+
+// Since returns what has been added to an earlier count.
+func (s Traffic) Since(earlier Traffic) Traffic { return s.add(earlier, -1) }
+
+func (s Traffic) add(t Traffic, sign int64) Traffic {
+	addEach := func(a, b map[string]int64) map[string]int64 {
+		sum := map[string]int64{}
+		maps.Copy(sum, a)
+		for name, count := range b {
+			sum[name] += sign * count
+		}
+		return sum
+	}
+	return Traffic{
+		WANBytes:   s.WANBytes + sign*t.WANBytes,
+		Calls:      s.Calls + sign*t.Calls,
+		Handshakes: s.Handshakes + sign*t.Handshakes,
+		ByEndpoint: addEach(s.ByEndpoint, t.ByEndpoint),
+		Dials:      addEach(s.Dials, t.Dials),
+	}
+}
+
 // Traffic is what has passed between the servers of rounds so far, by their own count. A
 // node that is down or has restarted counts for what it last reported.
-func (c *Cluster) Traffic(ctx context.Context) (total api.Traffic) {
+func (c *Cluster) Traffic(ctx context.Context) (total Traffic) {
 	nodes := c.Nodes()
-	counts := make([]api.Traffic, len(nodes))
+	counts := make([]Traffic, len(nodes))
 	var wg sync.WaitGroup
 	for i, n := range nodes {
 		if n.ID.Role != netconf.Gateway && n.ID.Role != netconf.Table {
@@ -30,8 +58,8 @@ func (c *Cluster) Traffic(ctx context.Context) (total api.Traffic) {
 	return total
 }
 
-func (n *Node) traffic(ctx context.Context) api.Traffic {
-	var stats api.Traffic
+func (n *Node) traffic(ctx context.Context) Traffic {
+	var stats Traffic
 	body, err := n.cluster.operators[n.ID.Position-1].Do(ctx, api.Stats.Call(api.None{}, nil).At(n.ID))
 	n.mu.Lock()
 	defer n.mu.Unlock()

@@ -11,10 +11,10 @@ import (
 	"time"
 
 	"github.com/harborline/deaddrop/internal/lab/bench"
+	"github.com/harborline/deaddrop/internal/lab/cluster"
 	"github.com/harborline/deaddrop/internal/lab/proc"
 	"github.com/harborline/deaddrop/internal/lab/readers"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
-	"github.com/harborline/deaddrop/internal/server/api"
 	"github.com/harborline/deaddrop/internal/server/health"
 )
 
@@ -35,12 +35,12 @@ type entry struct {
 	Died     string         `json:",omitempty"` // how a node exited unexpectedly
 
 	// What the host's nodes used in the period of one round.
-	Round    uint64        `json:",omitempty"`
-	CPU      time.Duration `json:",omitempty"`
-	Traffic  api.Traffic   `json:",omitzero"`
-	PeakRSS  int64         `json:",omitempty"`
-	Gateways proc.Usage    `json:",omitzero"` // their part of CPU and PeakRSS
-	Tables   proc.Usage    `json:",omitzero"` // which those leave out
+	Round    uint64          `json:",omitempty"`
+	CPU      time.Duration   `json:",omitempty"`
+	Traffic  cluster.Traffic `json:",omitzero"`
+	PeakRSS  int64           `json:",omitempty"`
+	Gateways proc.Usage      `json:",omitzero"` // their part of CPU and PeakRSS
+	Tables   proc.Usage      `json:",omitzero"` // which those leave out
 
 	// Steps is the nodes' latest reports of that round, and of the one before, which may have been slow.
 	Steps map[netconf.ID][]health.Round `json:",omitempty"`

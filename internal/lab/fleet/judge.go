@@ -12,10 +12,10 @@ import (
 
 	"github.com/harborline/deaddrop/internal/lab/bench"
 	"github.com/harborline/deaddrop/internal/lab/check"
+	"github.com/harborline/deaddrop/internal/lab/cluster"
 	"github.com/harborline/deaddrop/internal/lab/proxy/tap"
 	"github.com/harborline/deaddrop/internal/lab/trace"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
-	"github.com/harborline/deaddrop/internal/server/api"
 )
 
 // A Result is bench's, and what only a fleet has. Faults come from outside, so
@@ -42,7 +42,7 @@ type hostReports struct {
 	deaths  []string
 	cpu     map[uint64]bench.CPUTime // by round
 	peakRSS map[string]int64         // by host
-	traffic api.Traffic
+	traffic cluster.Traffic
 	launch  time.Duration
 
 	gatewayRSS map[string]int64 // by host

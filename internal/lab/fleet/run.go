@@ -320,7 +320,7 @@ func (h *host) measure(ctx context.Context, running map[netconf.ID]*proc.Process
 	}
 	end := func(round uint64) time.Time { return h.net.Prepare(round + 1).Add(-h.net.Period / 100) }
 	cpu := map[netconf.ID]time.Duration{}
-	traffic := map[netconf.ID]api.Traffic{}
+	traffic := map[netconf.ID]cluster.Traffic{}
 	for round := uint64(0); ; round++ {
 		if time.Now().After(end(round)) {
 			continue
@@ -346,7 +346,7 @@ func (h *host) measure(ctx context.Context, running map[netconf.ID]*proc.Process
 				continue
 			}
 			e.Steps[id] = latestSteps(ctx, client, id, round)
-			var stats api.Traffic
+			var stats cluster.Traffic
 			body, err := client.Do(ctx, api.Stats.Call(api.None{}, nil).At(id))
 			if err == nil && json.Unmarshal(body, &stats) == nil {
 				e.Traffic = e.Traffic.Plus(stats.Since(traffic[id]))

@@ -11,7 +11,6 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
-	"maps"
 	"reflect"
 	"slices"
 	"strings"
@@ -147,7 +146,7 @@ func NewMux(position int, client *rpc.Client) *rpc.Mux {
 	mux.PaceMbit = client.PaceMbit()
 	Stats.Serve(mux, func(context.Context, rpc.Request, None) ([]byte, error) {
 		t := client.Traffic()
-		return json.Marshal(Traffic{WANBytes: t.WANBytes.Load(), Calls: t.Calls.Load(), Handshakes: t.Handshakes.Load(), ByEndpoint: mux.Calls()})
+		return json.Marshal(Traffic{WANBytes: t.WANBytes.Load(), Calls: t.Calls.Load(), Handshakes: t.Handshakes.Load(), ByEndpoint: mux.Calls(), Dials: client.Dials()})
 	})
 	return mux
 }
@@ -155,20 +154,5 @@ func NewMux(position int, client *rpc.Client) *rpc.Mux {
 // A Traffic is a node's answer to Stats, in JSON. config.Traffic says what each field counts.
 type Traffic struct {
 	WANBytes, Calls, Handshakes int64
-	ByEndpoint                  map[string]int64 `json:",omitempty"` // see rpc.Mux.Calls
-}
-
-// Plus returns the sum of two counts.
-func (s Traffic) Plus(t Traffic) Traffic { return s.add(t, +1) }
-
-// Since returns what has been added to an earlier count.
-func (s Traffic) Since(earlier Traffic) Traffic { return s.add(earlier, -1) }
-
-func (s Traffic) add(t Traffic, sign int64) Traffic {
-	byEndpoint := map[string]int64{}
-	maps.Copy(byEndpoint, s.ByEndpoint)
-	for name, calls := range t.ByEndpoint {
-		byEndpoint[name] += sign * calls
-	}
-	return Traffic{s.WANBytes + sign*t.WANBytes, s.Calls + sign*t.Calls, s.Handshakes + sign*t.Handshakes, byEndpoint}
+	ByEndpoint, Dials           map[string]int64 `json:",omitempty"` // see rpc.Mux.Calls and rpc.Client.Dials
 }

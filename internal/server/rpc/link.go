@@ -91,6 +91,14 @@ func (l *link) dial(ctx context.Context) *dialing {
 		return l.dialing
 	}
 
+	switch {
+	case l.current == nil:
+		l.pool.dials.first.Add(1)
+	case l.current.isOpen():
+		l.pool.dials.silent.Add(1)
+	default:
+		l.pool.dials.closed.Add(1)
+	}
 	d := &dialing{done: make(chan struct{})}
 	l.dialing = d
 	go func() {

@@ -36,6 +36,7 @@ type pool struct {
 	schedule netconf.Schedule
 	keeping  atomic.Bool  // idle connections stay open
 	lastDial atomic.Int64 // how long the last successful dial took, as a time.Duration
+	dials    struct{ first, closed, silent atomic.Int64 }
 
 	mu    sync.Mutex
 	links map[route]*link
@@ -92,6 +93,15 @@ func (c *Client) CannotReach(id netconf.ID) bool { return c.pool.link(route{to: 
 
 // IsConnected reports whether a client from Connect has a connection to a node that is not known to be silent.
 func (c *Client) IsConnected(id netconf.ID) bool { return c.pool.link(route{to: id}).isUp() }
+
+// Dials counts a client's dials, by whether the link had never been open, had closed, or was silent.
+func (c *Client) Dials() map[string]int64 {
+	if c.pool == nil {
+		return nil
+	}
+	d := &c.pool.dials
+	return map[string]int64{"first_use": d.first.Load(), "after_close": d.closed.Load(), "after_silence": d.silent.Load()}
+}
 
 func (p *pool) openMissing(ctx context.Context, peers []netconf.ID) {
 	var opening errgroup.Group
