@@ -226,6 +226,7 @@ func (b *Bench) Run(ctx context.Context, progress io.Writer) (*Result, error) {
 	group.Go(func() error { followSteps(loaded, c, spec, &b.steps); return nil })
 	group.Go(func() error { b.followCounters(loaded); return nil })
 	group.Go(func() (err error) { b.machines, err = b.followMachines(running, spec); return err })
+	group.Go(func() error { return b.playHosts(loaded, spec) })
 	if b.Meanwhile != nil {
 		group.Go(func() error { return b.Meanwhile(running, measured) })
 	}
@@ -258,7 +259,7 @@ func (b *Bench) Run(ctx context.Context, progress io.Writer) (*Result, error) {
 }
 
 func (b *Bench) undisturbed() bool {
-	return len(b.workload.Faults)+len(b.workload.Skews) == 0 && b.Meanwhile == nil
+	return len(b.workload.Faults)+len(b.workload.Skews) == 0 && b.Meanwhile == nil && !b.workload.Machine.Withholds()
 }
 
 func (b *Bench) evaluate(spec load.Spec, cost Costs, growth *Growth, ledgers ledgerReadings, progress io.Writer) (*Result, error) {

@@ -41,6 +41,9 @@ func (n *Node) Host() *machines.Machine {
 	return n.cluster.room.Machine(n.ID.Position, n.Machine)
 }
 
+// Hosts lists the machines of all positions. The cluster must have Config.Machine.
+func (c *Cluster) Hosts() []*machines.Machine { return c.room.All() }
+
 // SpareAddress is an unused address at which the node can listen for the test bed.
 func (n *Node) SpareAddress() (string, error) {
 	if host := n.Host(); host != nil {

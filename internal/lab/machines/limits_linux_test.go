@@ -5,6 +5,7 @@ package machines
 import (
 	"bufio"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"os"
@@ -104,6 +105,38 @@ func TestAMachineKeepsToItsLimits(t *testing.T) {
 	if used == 0 || used > took/5+50*time.Millisecond {
 		t.Errorf("with a tenth of a core, a process got %v in %v", used, took)
 	}
+}
+
+func TestATunnelSlowsWithTheCores(t *testing.T) {
+	if cmd := inChild(t); cmd != nil {
+		if out, err := cmd.CombinedOutput(); err != nil {
+			t.Fatalf("%v\n%s", err, out)
+		}
+		return
+	}
+	m := oneMachine(t, workload.MachineLimits{Cores: 1, AllPackets: 1000, Tunnel: workload.Tunnel{FixedPackets: 100, ReplicaPackets: 200}})
+	want := func(err error, packets int, quota string) {
+		t.Helper()
+		must(t, err)
+		out, err := exec.Command("tc", "-json", "qdisc", "show", "dev", m.tunnel(), "root").Output()
+		must(t, err)
+		if !strings.Contains(string(out), fmt.Sprintf(`"rate":%d,`, packets*packetCost)) {
+			t.Errorf("want %d packets a second, and got %s", packets, out)
+		}
+
+		first, _ := os.ReadFile(filepath.Join(m.others.folder, "cpu.cfs_quota_us"))
+		second, _ := os.ReadFile(filepath.Join(m.others.folder, "cpu.max"))
+		if got := string(first) + string(second); !strings.HasPrefix(got, quota) {
+			t.Errorf("want a quota of %s, and got %q", quota, got)
+		}
+	}
+
+	want(m.WidenTunnel(2), 2100, "50000")
+	want(m.SetSpeed(0.5), 1100, "25000")
+	want(m.MakeRoomForReplica(), 1300, "25000")
+	want(errors.Join(m.Link().Reduce(4), m.others.Reduce(4)), 800, "12500")
+	want(errors.Join(m.Link().Restore(4), m.others.Restore(4)), 1300, "25000")
+	want(errors.Join(m.SetSpeed(1), m.WidenTunnel(1)), 1300, "50000")
 }
 
 func TestAMutedMachineResetsNothing(t *testing.T) {

@@ -114,20 +114,51 @@ func (m *Machine) Mute(n int) error {
 // shape gives the machine 1/factor of its link. Its queues keep their lengths.
 func (m *Machine) shape(factor float64) error {
 	l := m.room.limits
-	queue := max(int(cmp.Or(l.Packets*queuePerPacket, l.Mbit*queuePerMbit, l.AllPackets*queuePerPacket)), minQueue)
+	if err := m.changeTunnel(func() { m.narrowed = factor }); err != nil || l.Mbit+l.Packets == 0 {
+		return err
+	}
 
-	var atSwitch []string
-	if l.AllPackets > 0 {
-		atSwitch = bucketFor(0, l.AllPackets/factor).rules(m.tunnel(), queue)
+	eachWay := bucketFor(l.Mbit/factor, l.Packets/factor)
+	if err := batch(m.inside("tc"), eachWay.rules("eth0", m.queue())...); err != nil {
+		return err
 	}
-	if l.Mbit+l.Packets > 0 {
-		eachWay := bucketFor(l.Mbit/factor, l.Packets/factor)
-		atSwitch = append(atSwitch, eachWay.rules(m.port(), queue)...)
-		if err := batch(m.inside("tc"), eachWay.rules("eth0", queue)...); err != nil {
-			return err
-		}
+	return batch(exec.Command("tc"), eachWay.rules(m.port(), m.queue())...)
+}
+
+func (m *Machine) queue() int {
+	l := m.room.limits
+	return max(int(cmp.Or(l.Packets*queuePerPacket, l.Mbit*queuePerMbit, l.AllPackets*queuePerPacket)), minQueue)
+}
+
+// changeTunnel calls change under the lock, and then sets the tunnel's rate, if there is a tunnel.
+func (m *Machine) changeTunnel(change func()) error {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	change()
+
+	l := m.room.limits
+	if l.AllPackets == 0 {
+		return nil
 	}
-	return batch(exec.Command("tc"), atSwitch...)
+	packets := l.AllPackets*m.widened*min(m.speed, 1/m.narrowed) + l.FixedPackets
+	if m.hasReplica {
+		packets += l.ReplicaPackets
+	}
+	return batch(exec.Command("tc"), bucketFor(0, packets).rules(m.tunnel(), cmp.Or(l.Queue, m.queue()))...)
+}
+
+// MakeRoomForReplica gives the tunnel the packets that a replica has besides. It may be called again.
+func (m *Machine) MakeRoomForReplica() error { return m.changeTunnel(func() { m.hasReplica = true }) }
+
+// WidenTunnel gives the machine a multiple of its limit on all packets, in place of the multiple before.
+func (m *Machine) WidenTunnel(times float64) error {
+	return m.changeTunnel(func() { m.widened = times })
+}
+
+// SetSpeed leaves the machine a part of its cores, and the same part of its tunnel, which runs on them. Where a
+// fault reduces those too, the stronger counts.
+func (m *Machine) SetSpeed(part float64) error {
+	return errors.Join(m.gateways.leave(part), m.others.leave(part), m.changeTunnel(func() { m.speed = part }))
 }
 
 // A bucket is a token bucket that limits both bytes and packets, by counting a small packet as a larger one.

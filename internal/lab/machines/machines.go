@@ -69,6 +69,9 @@ type Machine struct {
 	mu    sync.Mutex
 	ports int
 	muted int
+	// These decide the tunnel's rate, together with the limits.
+	narrowed, speed, widened float64
+	hasReplica               bool
 }
 
 // New makes the machines. The process must have called Isolate, and must call Close.
@@ -99,7 +102,7 @@ func New(limits workload.MachineLimits, t topology.Topology) (_ *Room, err error
 	for i := range r.machines {
 		for range t.MachinesIn(i + 1) {
 			number++
-			m := &Machine{room: r, number: number}
+			m := &Machine{room: r, number: number, speed: 1, widened: 1}
 			r.machines[i] = append(r.machines[i], m)
 			building.Go(m.build)
 		}
@@ -138,11 +141,14 @@ func (r *Room) Close() {
 	if r == nil {
 		return
 	}
-	for _, m := range slices.Concat(r.machines[:]...) {
+	for _, m := range r.All() {
 		m.namespace.Close()
 	}
 	r.groups.remove()
 }
+
+// All lists the machines, position by position.
+func (r *Room) All() []*Machine { return slices.Concat(r.machines[:]...) }
 
 // Machine returns one of a position's machines, counted from 0.
 func (r *Room) Machine(position, index int) *Machine { return r.machines[position-1][index] }

@@ -15,7 +15,7 @@ type Resource struct {
 	cores  float64
 
 	mu      sync.Mutex
-	factors []float64
+	factors []float64 // the first is the host's, and the others are the faults'
 }
 
 func newResource(set func(factor float64) error) (*Resource, error) {
@@ -34,7 +34,18 @@ func (r *Resource) Reduce(factor float64) error {
 func (r *Resource) Restore(factor float64) error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	k := slices.Index(r.factors, factor)
+	k := 1 + slices.Index(r.factors[1:], factor)
 	r.factors = slices.Delete(r.factors, k, k+1)
+	return r.set(slices.Max(r.factors))
+}
+
+// leave sets the part of the resource that its host does not withhold. The receiver may be nil.
+func (r *Resource) leave(part float64) error {
+	if r == nil {
+		return nil
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.factors[0] = 1 / part
 	return r.set(slices.Max(r.factors))
 }

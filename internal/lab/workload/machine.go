@@ -15,6 +15,19 @@ type MachineLimits struct {
 	// GatewayCores, if set, gives a machine's gateways cores of their own, in place of a part of Cores.
 	GatewayCores float64 `toml:"gateway_cores"`
 	Pace
+	Tunnel
+	Withheld Withholding `toml:"withheld"`
+}
+
+// Tunnel adjusts the limit of AllPackets.
+type Tunnel struct {
+	// The servers' pings and polls do not shrink with a model. So every machine has FixedPackets a second
+	// besides, and one with a replica has ReplicaPackets too. Nothing reduces these.
+	FixedPackets   float64 `toml:"fixed_packets_s"`
+	ReplicaPackets float64 `toml:"replica_packets_s"`
+	Queue          int     `toml:"tunnel_queue"` // in packets; as long as the link's if zero
+	// GentleStart multiplies AllPackets in each of the first rounds, from the warm-up on.
+	GentleStart []float64 `toml:"gentle_start"`
 }
 
 // Pace is given to the workers and to the gateways; config.File explains it.
@@ -26,6 +39,9 @@ type Pace struct {
 
 // LimitsLink reports whether a machine's link has any limit. The receiver may be nil.
 func (l *MachineLimits) LimitsLink() bool { return l != nil && l.Mbit+l.Packets+l.AllPackets > 0 }
+
+// Withholds reports whether hosts withhold cores. The receiver may be nil.
+func (l *MachineLimits) Withholds() bool { return l != nil && l.Withheld.Share > 0 }
 
 func (w Workload) validateMachine() error {
 	l := w.Machine
@@ -43,6 +59,9 @@ func (w Workload) validateMachine() error {
 		{"mbit_s", l.Mbit, 0.1, 100_000},
 		{"packets_s", l.Packets, 10, 5_000_000},
 		{"all_packets_s", l.AllPackets, 10, 5_000_000},
+		{"fixed_packets_s", l.FixedPackets, 1, 5_000_000},
+		{"replica_packets_s", l.ReplicaPackets, 1, 5_000_000},
+		{"tunnel_queue", float64(l.Queue), 1, 1_000_000},
 		{"cores", l.Cores, 0.01, 1024},
 		{"gateway_cores", l.GatewayCores, 0.01, 1024},
 	} {
@@ -50,7 +69,17 @@ func (w Workload) validateMachine() error {
 			return fmt.Errorf("machine.%s must be 0, or between %g and %.0f", key.name, key.least, key.most)
 		}
 	}
-	return nil
+
+	if l.AllPackets == 0 && l.FixedPackets+l.ReplicaPackets+float64(l.Queue+len(l.GentleStart)) > 0 {
+		return errors.New("machine.fixed_packets_s, replica_packets_s, tunnel_queue and gentle_start need all_packets_s")
+	}
+	if slices.ContainsFunc(l.GentleStart, func(times float64) bool { return !(1 <= times && times <= 100) }) {
+		return errors.New("machine.gentle_start must list numbers between 1 and 100")
+	}
+	if l.Withholds() && l.Cores+l.GatewayCores+l.AllPackets == 0 {
+		return errors.New("machine.withheld needs cores, gateway_cores or all_packets_s")
+	}
+	return l.Withheld.validate()
 }
 
 // NeedsProxies reports whether the servers' traffic must pass through an injector of faults. On loopback

@@ -8,10 +8,17 @@ import (
 
 func TestBadMachinesAreRefused(t *testing.T) {
 	for text, want := range map[string]string{
-		"machine.mbit_s = -1":                 "machine.mbit_s must be",
-		"machine.packets_s = 0.5":             "machine.packets_s must be",
-		"machine.all_packets_s = inf":         "machine.all_packets_s must be",
-		"machine.cores = nan":                 "machine.cores must be",
+		"machine.mbit_s = -1":                                                      "machine.mbit_s must be",
+		"machine.packets_s = 0.5":                                                  "machine.packets_s must be",
+		"machine.all_packets_s = inf":                                              "machine.all_packets_s must be",
+		"machine.cores = nan":                                                      "machine.cores must be",
+		"machine.fixed_packets_s = 400":                                            "need all_packets_s",
+		"machine = {all_packets_s = 99, gentle_start = [0.5]}":                     "gentle_start must",
+		"machine.withheld.share = 0.1":                                             "withheld needs cores",
+		"machine = {cores = 1, withheld.share = 1.0}":                              "share must be",
+		"machine = {cores = 1, withheld = {share = 0.1, least = 0.5, most = 1.0}}": "needs least and most",
+		"machine = {cores = 1, withheld = {share = 0.1, least = 0.5, most = 0.5, lasts = 5}}":    "lasts must be",
+		"machine = {cores = 1, withheld = {share = 0.1, least = 0.5, most = 0.5, lasts = '5s'}}": "needs first and last",
 		"machine.core = 1":                    "unknown key",
 		"machine.pace_mbit = -1":              "out of range",
 		"direct = true\nmachine.mbit_s = 100": "does not go with direct",
