@@ -65,6 +65,22 @@ func TestAPlanAtFullSize(t *testing.T) {
 	}
 }
 
+func TestAFleetsClientsClaimForEightPeriods(t *testing.T) {
+	effort.SkipUnlessFull(t)
+	dir, w := filepath.Join(t.TempDir(), "plan"), workload.Default()
+	times, err := Plan(hosts(3, 1), w, dir, time.Minute)
+	must(t, err)
+	p, n, err := readPlan(filepath.Join(dir, "load0"))
+	must(t, err)
+	if got := p.Spec.GivesUp(n, times.Ends).Sub(n.Deadline(times.Last)); got != 8*w.Period {
+		t.Errorf("the clients give up %v after the last deadline", got)
+	}
+	p.Spec.Patience = 0
+	if got := p.Spec.GivesUp(n, times.Ends).Sub(times.Ends); got != 2*w.Period {
+		t.Errorf("outside a fleet, the clients give up %v after the run's end", got)
+	}
+}
+
 func TestAPlanWithZonesAndUnequalPositions(t *testing.T) {
 	effort.SkipUnlessFull(t)
 	dir, w := filepath.Join(t.TempDir(), "plan"), workload.Default()

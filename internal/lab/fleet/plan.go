@@ -32,6 +32,10 @@ import (
 // have only 16,384 outgoing ports. It is also the most that a load process holds.
 const perAddress = 15_000
 
+// patience is for how many periods after the last deadline clients claim what they lack. Real links can
+// take minutes to drain, and a record that ends sooner cannot tell a late reply from a lost one.
+const patience = 8
+
 const planFile, networkFile = "plan.json", "network.toml"
 
 // Hosts is the file that lists the machines, by name or IP address.
@@ -168,7 +172,7 @@ func Plan(h Hosts, w workload.Workload, dir string, within time.Duration) (*Time
 
 // distribute gives each host its nodes or its clients, in a folder of its own.
 func (h Hosts) distribute(c *cluster.Cluster, w workload.Workload, dir string) (p *plan, err error) {
-	p = &plan{Spec: load.Spec{Workload: w, Connect: h.Connect, First: 1}, Hosts: map[string]part{}, Pace: h.Pace}
+	p = &plan{Spec: load.Spec{Workload: w, Connect: h.Connect, First: 1, Patience: patience * w.Period}, Hosts: map[string]part{}, Pace: h.Pace}
 	p.Spec.Sources = load.Sources(c.Net)
 	p.Spec.WebRoot = c.WebRoot()
 	for c.Net.Opens(p.Spec.First).Before(begins(c.Net).Add(h.Connect)) {

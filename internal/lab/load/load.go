@@ -52,6 +52,10 @@ type Spec struct {
 	Sources  netip.Prefix  // the clients' addresses; see Sources
 	WebRoot  []byte        // see cluster.Cluster.WebRoot
 
+	// Patience is for how long after the last deadline clients that lack an outcome go on claiming, if that is
+	// longer than they would anyway. A generator that is owed nothing does not wait for it.
+	Patience time.Duration
+
 	Gates  string // the file that lists the gateways that are cut off; see netem.Gate
 	Halves bool   // report when half of a round is sent, and half replied to
 
@@ -67,6 +71,11 @@ func (s Spec) Last() uint64 { return s.Measured() + uint64(s.Workload.Rounds) - 
 // FirstUpload is when the first of the run's clients is due to send.
 func (s Spec) FirstUpload(n *netconf.Network) time.Time {
 	return n.Deadline(s.First).Add(time.Duration(s.traffic(s.First).Earliest() * float64(n.Period)))
+}
+
+// GivesUp is when a generator that began to wait at some time stops waiting for outcomes and boards.
+func (s Spec) GivesUp(n *netconf.Network, began time.Time) time.Time {
+	return later(began.Add(max(2*n.Period, 10*time.Second)), n.Deadline(s.Last()).Add(s.Patience))
 }
 
 // Covers describes, for the checker, the combined record of all of a run's generators.
@@ -269,7 +278,7 @@ func Run(ctx context.Context, spec Spec, progress func(Progress)) error {
 	// Stay for a whole last period, so that the servers' costs are those of a
 	// steady round, and an outcome sent twice is still seen.
 	sleep.For(run, time.Until(n.Prepare(spec.Last()+1).Add(time.Second/4)))
-	giveUp := time.AfterFunc(max(2*n.Period, 10*time.Second), stop)
+	giveUp := time.AfterFunc(time.Until(spec.GivesUp(n, time.Now())), stop)
 	rounds.Wait()
 	giveUp.Stop()
 	stop()
