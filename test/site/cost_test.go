@@ -6,7 +6,6 @@ package site
 
 import (
 	"fmt"
-	"os/exec"
 	"slices"
 	"strconv"
 	"sync"
@@ -86,11 +85,7 @@ func TestLongTheBundleIsSmallAndReproducible(t *testing.T) {
 	n := newNewsroom(t, 30*time.Second, shortIssues)
 	atMost(t, "MB of the compressed bundle", float64(nt.Must(n.site.Write(t.Context(), t.TempDir())))/1e6, 3.5)
 
-	elsewhere := n.inputs
-	elsewhere.Source = t.TempDir()
-	clone := exec.Command("sh", "-c", `git ls-files -z | tar -c --null -T - | tar -x -C "$0"`, elsewhere.Source)
-	clone.Dir = n.inputs.Source
-	must(t, clone.Run())
+	elsewhere := n.copySource()
 	t.Setenv("GOCACHE", t.TempDir())
 	if again := nt.Must(site.Build(t.Context(), elsewhere)); again.Hash() != n.site.Hash() {
 		t.Errorf("a build in another folder has the hash %s, not %s", again.Hash(), n.site.Hash())

@@ -8,9 +8,12 @@ package site
 import (
 	"encoding/hex"
 	"flag"
+	"fmt"
 	"maps"
 	"net/http"
 	"net/http/httptest"
+	"os"
+	"os/exec"
 	"path"
 	"path/filepath"
 	"slices"
@@ -108,7 +111,32 @@ func (n *newsroom) start() {
 	n.t.Cleanup(running.Wait)
 }
 
-// awaitIssue returns a round after an issue of the table has next begun. A visit that ends in that issue reads exactly once.
+// copySource returns the site's inputs, with a copy of the source in another folder.
+func (n *newsroom) copySource() site.Inputs {
+	elsewhere := n.inputs
+	elsewhere.Source = n.t.TempDir()
+	clone := exec.Command("sh", "-c", `git ls-files -z | tar -c --null -T - | tar -x -C "$0"`, elsewhere.Source)
+	clone.Dir = n.inputs.Source
+	must(n.t, clone.Run())
+	return elsewhere
+}
+
+// fixReadPhase builds the site again, so that every visit's second read of the table is due a given time after its start.
+// The real program draws that time at random. Only that one expression differs.
+func (n *newsroom) fixReadPhase(phase time.Duration) {
+	const draw = "c.reads.Int64N(int64(interval))"
+	inputs := n.copySource()
+	file := filepath.Join(inputs.Source, "internal/device/lookup/lookup.go")
+	text := string(nt.Must(os.ReadFile(file)))
+	if strings.Count(text, draw) != 1 {
+		n.t.Fatalf("%s does not have %q once", file, draw)
+	}
+
+	must(n.t, os.WriteFile(file, []byte(strings.Replace(text, draw, fmt.Sprint(int64(phase)), 1)), 0o644))
+	n.site = nt.Must(site.Build(n.t.Context(), inputs))
+}
+
+// awaitIssue returns a round after an issue of the table has next begun. A visit that starts then reads at once.
 func (n *newsroom) awaitIssue() {
 	times := table.TimetableOf(n.nodes.Net)
 	time.Sleep(time.Until(times.Begins(times.IssueAt(time.Now())+times.Rounds)) + n.nodes.Net.Period)

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
+	"github.com/harborline/deaddrop/internal/protocol/table"
 )
 
 // leaks has one for each comparison. Each happens only to a source.
@@ -176,6 +177,7 @@ func TestLongASourceLooksLikeAReader(t *testing.T) {
 	skipUnlessLong(t)
 	const period = 4 * time.Second
 	n := newNewsroom(t, period, 60)
+	n.fixReadPhase(table.TimetableOf(n.nodes.Net).ReadInterval()) // so that no visitor has a second read by chance
 	n.start()
 	newSuspect := func(tip string, planted ...fault) *suspect {
 		h := n.serve(planted...)
