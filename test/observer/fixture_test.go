@@ -1,6 +1,7 @@
 package observer
 
 import (
+	"bytes"
 	"context"
 	"crypto/rand"
 	"crypto/sha512"
@@ -20,6 +21,7 @@ import (
 	"github.com/harborline/deaddrop/internal/lab/bubble"
 	"github.com/harborline/deaddrop/internal/lab/effort"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
+	"github.com/harborline/deaddrop/internal/protocol/wire"
 	"github.com/harborline/deaddrop/internal/server/table/tabletest"
 	"github.com/harborline/deaddrop/messenger"
 )
@@ -47,6 +49,8 @@ type path struct {
 	loss float64
 	// blockedFrom and blockedUntil bound a time, from genesis, in which every datagram is lost.
 	blockedFrom, blockedUntil time.Duration
+	// editionDelay holds up each plain request for the edition.
+	editionDelay time.Duration
 }
 
 var (
@@ -223,6 +227,9 @@ type tap struct {
 func (c tap) Write(b []byte) (int, error) {
 	if c.u.see("up", len(b)); c.u.blocked.Load() {
 		return len(b), nil
+	}
+	if bytes.Contains(b, []byte(wire.EditionPath)) {
+		time.Sleep(c.u.fixture.path.editionDelay)
 	}
 	return c.Conn.Write(b)
 }
