@@ -218,7 +218,11 @@ func (v *Vault) hear(call *vault.Call) {
 			v.records.Delete(contact.CardRecordName(c.ID()))
 		}
 	}
-	m.forgetRemoved(m.clock.ConfirmedTime())
+
+	// A desk could recognise a removed conversation's ID. A vault needs none, since it takes no invitation or knock, and is saved whole.
+	if len(m.settings.Removed) > 0 {
+		m.configure(func(s *settings) { clear(s.Removed) })
+	}
 
 	if !slices.Equal(call.Read, v.sealedRead) {
 		v.openRead(call.Read)

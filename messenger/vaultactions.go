@@ -197,7 +197,7 @@ func (v *Vault) MarkRead(id string) error {
 	return v.change(func() error { return v.m.MarkRead(ID(id)) })
 }
 
-// Remove is Messenger.Remove. Once that is saved, nothing in the reader's storage has the conversation's locator.
+// Remove is Messenger.Remove. Once that is saved, nothing in the reader's storage has the conversation's locator or ID.
 func (v *Vault) Remove(id string) error {
 	return v.change(func() error {
 		if err := v.m.Remove(ID(id)); err != nil {

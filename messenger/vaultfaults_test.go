@@ -3,6 +3,7 @@ package messenger
 import (
 	"bytes"
 	"context"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"maps"
@@ -147,8 +148,8 @@ func TestAFailedWriteDropsNoAnswer(t *testing.T) {
 	})
 }
 
-// reveals reports whether a passphrase finds a locator anywhere in the phone's storage.
-func (p *phone) reveals(secret store.Secret, row table.Locator) bool {
+// reveals reports whether a passphrase finds some bytes anywhere in the phone's storage.
+func (p *phone) reveals(secret store.Secret, wanted []byte) bool {
 	stored := p.profile.copy()
 	state := (*vault.State)(stored["vault.1"])
 	key := vault.NewKey(state.Salt(), secret(state.Salt(), store.Normalised))
@@ -157,7 +158,9 @@ func (p *phone) reveals(secret store.Secret, row table.Locator) bool {
 	places := slices.Collect(maps.Values(stored))
 	if contents, opened := key.Open(state); opened {
 		set := must(parseVaultRecords(contents)).all()
-		places = slices.AppendSeq(places, maps.Values(set))
+		for name, data := range set {
+			places = append(places, []byte(name), data)
+		}
 		keys = append(keys, vault.ReadKey(set[readKeyRecord]))
 	}
 	for _, k := range keys {
@@ -165,7 +168,7 @@ func (p *phone) reveals(secret store.Secret, row table.Locator) bool {
 			places = append(places, read.Locator[:])
 		}
 	}
-	return slices.ContainsFunc(places, func(data []byte) bool { return bytes.Contains(data, row[:]) })
+	return slices.ContainsFunc(places, func(data []byte) bool { return bytes.Contains(data, wanted) })
 }
 
 // Promise: removing a conversation, or choosing a new passphrase, erases it as soon as the vault is saved.
@@ -180,7 +183,7 @@ func TestAnErasedConversationLeavesNoLocator(t *testing.T) {
 				p.comeBack()
 				p.untilSaved("a tip (delivered)", "go on (received)")
 				row := locatorOf(p.m.all()[0])
-				if !p.reveals(secret, row) {
+				if !p.reveals(secret, row[:]) {
 					p.Fatal("the search finds nothing in a vault that is in use")
 				}
 
@@ -195,12 +198,34 @@ func TestAnErasedConversationLeavesNoLocator(t *testing.T) {
 					p.reader.Attach(p.Vault)
 				}
 				p.untilSaved()
-				if p.reveals(secret, row) || p.reveals(otherSecret, row) {
+				if p.reveals(secret, row[:]) || p.reveals(otherSecret, row[:]) {
 					p.Error("the storage still has the locator")
 				}
 			})
 		})
 	}
+}
+
+// Promise: the passphrase and a desk's list of conversations cannot confirm one that was removed. Its ID in the vault
+// is a hash of the desk's ID for it, under a key that stays in the vault.
+func TestARemovedConversationLeavesNoIDInTheVault(t *testing.T) {
+	effort.SkipUnlessFull(t)
+	withPhone(t, func(p *phone) {
+		p.unlock(true)
+		id := p.postTip(p.desk, "a tip")
+		must(p.desk.Send(p.accept("a tip"), "go on"))
+		p.comeBack()
+		p.untilSaved("a tip (delivered)", "go on (received)")
+		if !p.reveals(secret, []byte(id)) {
+			p.Fatal("the search finds nothing in a vault that is in use")
+		}
+
+		check(p.Remove(id))
+		p.untilSaved()
+		if p.reveals(secret, []byte(id)) || p.reveals(secret, must(hex.DecodeString(id))) {
+			p.Error("the storage still has the ID")
+		}
+	})
 }
 
 // A stalling dialer holds up the table servers' rows until it is released.
