@@ -5,7 +5,18 @@
 ## After the fixes for tips, vaults and boards
 
 Run 171 was the standard plan with seed 9522 on 30cc31eb, on eight cores of its own and with its folder in memory. It had no violation, and all 29 rounds that had to commit did. The developers ran it.
-The plan `crowd`, which showed [bug 835](bugs/bug-835-a-starved-small-gateway-remembers-a-jam.md), has not been run again.
+
+Run 172 was the plan `crowd` on 9dc7ef3f, with seed 10709, which had shown [bug 835](bugs/bug-835-a-starved-small-gateway-remembers-a-jam.md) in run 170. It had 229,586 onions and no violation, and all 78 rounds that had to commit did.
+
+Three workloads of `bench` ran beside it on 2027-01-10, on the same commit, once each and on separate cores. Each had 100,000 clients. Every round committed, every client that was due got in, and there was no violation. The times are those of the worst round.
+
+| workload | rounds | faults | 99.9% of the replies | the last reply |
+|---|--:|--:|--:|--:|
+| calm | 4 | 0 | 0.72 s | 0.72 s |
+| zones | 11 | 9 | 2.58 s | 2.62 s |
+| faults | 18 | 54 | 10.84 s | 14.82 s |
+
+`faults` had ten cores. Its last reply went over TLS, in a round in which one machine of each position was paused, and we did not trace it. Two of its 3,741 scheduled reads of the table brought no cell. On one machine, a power loss drops no unsynced write.
 
 ## With arrivals and browsers
 
