@@ -59,6 +59,8 @@ The test compares the host's requests, the records' lengths, how far the uploads
 | Firefox, while another test loaded its cores | **It failed:** in the second visit the *reader* made one more short request than the source, and got its answer. That looks like a retry, but its cause was not found. All else was equal, the shifts differed by 0.8 and 1.1 ms, and every planted leak was seen. |
 | Firefox, again beside other tests, which moved both sides' uploads by up to 70 ms | **It failed** in the first visit: the reader made three short requests and the source two, and the shifts differed by 5.0 ms. The second visit was equal, and every planted leak was seen. |
 | Firefox, on idle cores, at 358ee502 | It passed. |
+| Chromium, on an idle machine, at 9dc7ef3f | **It failed** on a scheduled read, which fell into the source's visit by chance. That was [bug 1020](bugs/bug-1020-the-sites-comparison-failed-by-chance.md). |
+| Chromium, on two cores, with one schedule of reads for all visitors | It passed. The shifts differed by 0.6 and 0.2 ms, and every planted leak was seen. |
 
 So the comparison has passed once in Firefox. The cause of its two failures on busy cores is unknown.
 

@@ -14,4 +14,7 @@ We rejected waiting for the fetch in every run, which would delay every tip by m
 
 **Tests.** `messenger.TestATipFromAStoreWithAnOldEditionPaysThePresentPrice` fails without the fix. `core.TestAClientFetchesEditionsUntilItHasTheOneThatGatewaysName` checks that the wait ends.
 
+`observer.TestAKnockThatAwaitsAnEditionLooksLikeIdling` compares an idle client's link with those of a knocker, a tipper, two who talk, and one that already has the edition. The edition comes late or never, on each of four paths. It found no difference.
+All eight cases failed with each of three planted faults: a held knock that asks for a fetch, a fetch that is 1 ms later if the stored edition is old, and a knock that does not wait.
+
 **Cost.** The first knock of a store with an old edition waits for the fetch. A gateway that lies about the edition can delay a knock by up to three of those spreads. One that hides an edition can still make a source pay too little.
