@@ -338,3 +338,24 @@ func TestBugARestrictionOutlastsAReconnectionThatTheDeskHasLost(t *testing.T) {
 		h.reconnect(second)
 	})
 }
+
+func TestBugARestrictionOutlastsTheRestoreOfAnEarlierBackup(t *testing.T) {
+	effort.SkipUnlessFull(t)
+	if knownbug.Fails(t, "Ben sees the conversation") {
+		return
+	}
+	withRestrictedSource(t, func(h *newsroomHistory, first *modelled) {
+		check(h.desk.SetReaders(first.atDesk, nil))
+		backup := must(h.desk.backup(secret))
+		check(h.desk.SetReaders(first.atDesk, []string{"Ana"}))
+		check(h.desk.Close())
+
+		dir := h.TempDir()
+		check(restore(dir, secret, backup))
+		restored := h.open(dir)
+		must(restored.AddJournalist("Ben"))
+		if len(restored.As("Ben").Contacts()) > 0 {
+			h.Error("Ben sees the conversation")
+		}
+	})
+}
