@@ -18,7 +18,7 @@
 | a source, with its vault open | 92 s | 2 | 235 |
 
 The two readers, which had no vault, differed as in the failed run: by the same count of each length on the table's links, and by 92 s in the date of `issue`. The source and the reader with the same phase differed in neither.
-In the code, only `lookup.Client.Run` starts a read, and no vault reaches its schedule. It repeats a failed read at once, and not after 92 s.
+In the code, a reader reads only through `lookup.Client.Run`, and no vault reaches that schedule. Nor was it a retry, since the first of those comes at once.
 
 **Fix.** The test builds the site from a copy of the source in which one expression differs: the phase is the whole interval between reads, 960 s, for all three visitors. So each visit has exactly one read, as it had before bug 897.
 The comparisons, limits, visits and planted leaks are unchanged, and a further read by a source still fails the test. The draw itself is left to `observer.TestASourceLooksLikeAReader`, which runs the real expression, and compares reads across issues.
