@@ -110,3 +110,19 @@ func BenchmarkOrders(b *testing.B) {
 		})
 	}
 }
+
+// Each new pair of a worker and its backup worker opens connections to both neighbouring positions.
+func TestAWorkerKeepsItsBackupWhileThatWorks(t *testing.T) {
+	property.Check(t, func(t *rapid.T) {
+		e := nt.Zoned(rapid.StringMatching("[abc]{4,30}").Draw(t, "zones"), 1)
+		serving := e.Serving(3, netconf.Worker)
+		working := rapid.SliceOfNDistinct(rapid.SampledFrom(serving), 2, len(serving), rapid.ID).Draw(t, "working")
+
+		now := e.Pairs(3, len(serving), working)
+		for piece, usual := range e.Pairs(3, len(serving), nil) {
+			if slices.Contains(working, usual[0]) && slices.Contains(working, usual[1]) && now[piece] != usual {
+				t.Fatalf("piece %d has moved from %v to %v", piece, usual, now[piece])
+			}
+		}
+	})
+}
