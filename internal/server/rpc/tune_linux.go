@@ -5,14 +5,9 @@ import (
 	"fmt"
 	"math"
 	"syscall"
-	"time"
 
 	"golang.org/x/sys/unix"
 )
-
-// minRetransmitTimeout replaces Linux's 200 ms, which is a hundred round trips inside a position.
-// A round waits for the slowest of thousands of transfers, and some lose their last packets.
-const minRetransmitTimeout = 40 * time.Millisecond
 
 // tune prepares a socket for a long link of the given rate. The socket sends no faster than
 // that, and starts with buffers for an eighth of a second. Linux would reach that size only
@@ -23,9 +18,6 @@ func tune(mbit uint16) func(_, _ string, c syscall.RawConn) error {
 	}
 	rate := int(min(int64(mbit)*1e6/8, math.MaxInt32))
 	set := func(fd int) error {
-		// Linux has this option since 6.15. Without it a lost burst only takes longer to repair.
-		unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_RTO_MIN_US, int(minRetransmitTimeout.Microseconds()))
-
 		for option, limit := range map[int]string{unix.SO_RCVBUF: "rmem_max", unix.SO_SNDBUF: "wmem_max"} {
 			if err := unix.SetsockoptInt(fd, unix.SOL_SOCKET, option, rate/8); err != nil {
 				return err

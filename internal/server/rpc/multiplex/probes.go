@@ -14,8 +14,8 @@ import (
 const (
 	// lossProbes is their number. They begin when the kernel has taken the answer, and must outlast both
 	// the sending of its buffer, which takes up to a quarter of a second, and a few round trips of repair.
-	lossProbes        = 64
-	lossProbeInterval = 10 * time.Millisecond
+	lossProbes        = 16
+	lossProbeInterval = 40 * time.Millisecond
 )
 
 // A prober sends one connection's loss probes.
