@@ -150,11 +150,6 @@ func (s Schedule) Overdue(round uint64) time.Time { return s.Deadline(round).Add
 // WorkerBegins is when workers start to follow a round, in time to open its intake logs.
 func (s Schedule) WorkerBegins(round uint64) time.Time { return s.Opens(round).Add(-s.period / 4) }
 
-// WatchEnds is when backup workers stop taking over unasked. Nearly every round has committed by then.
-func (s Schedule) WatchEnds(round uint64) time.Time {
-	return s.Deadline(round).Add(max(s.period/4, 5*time.Second))
-}
-
 // SubmitEnds is when a gateway stops waiting to hear that onions were accepted.
 func (s Schedule) SubmitEnds(round uint64) time.Time { return s.LastFreeze(round).Add(time.Second) }
 

@@ -287,11 +287,6 @@ func (r round) freeze(ctx context.Context, assignment record.Assignment, reserve
 	return input, checkPrefixes(input, early)
 }
 
-// shardHedgeDelay is how long an overdue answer is waited for, if it needs the transfer of a whole shard.
-func (r round) shardHedgeDelay() time.Duration {
-	return r.Net.HedgeDelay() + r.Net.WorkOnShard(r.number, r.Self.Position, r.monitor.shardFetch())
-}
-
 // backupCost is what it costs a backup worker to compute a shard's pieces.
 func (r round) backupCost() rpc.Cost {
 	return rpc.CostOfShard(r.Net, r.number, r.Self.Position, r.monitor.shardFetch())
@@ -322,7 +317,7 @@ func (r round) collectInput(ctx context.Context, shards int) (mix.Input, error) 
 	hedges := make([]rpc.Hedge, shards)
 	for i := range hedges {
 		call := api.Received.Call(api.ShardArgs{Round: r.number, Shard: i}, nil)
-		hedges[i] = rpc.Hedge{Calls: call.Each(orders[i].Allowed()), Delay: r.shardHedgeDelay(), Cost: r.backupCost()}
+		hedges[i] = rpc.Hedge{Calls: call.Each(orders[i].Allowed()), Delay: r.Net.HedgeDelay(), Cost: r.backupCost()}
 	}
 	answers, err := r.Client.HedgeGroup(ctx, hedges)
 	if err != nil {
@@ -393,7 +388,7 @@ func (r round) commit(ctx context.Context, assignment record.Assignment) (record
 	hedges := make([]rpc.Hedge, assignment.Shards())
 	for i, order := range assignment.Orders(edition, working) {
 		calls := api.Keep.Call(api.ShardArgs{Round: r.number, Shard: i}, nil).Each(order)
-		hedges[i] = rpc.Hedge{Calls: oneForEachZone(zoning, calls), Need: 2, Delay: r.shardHedgeDelay(), MoreDelay: r.congestionDelay, Cost: r.backupCost()}
+		hedges[i] = rpc.Hedge{Calls: oneForEachZone(zoning, calls), Need: 2, Delay: r.Net.HedgeDelay(), MoreDelay: r.congestionDelay, Cost: r.backupCost()}
 	}
 	answers, err := r.Client.HedgeGroup(ctx, hedges)
 	if err != nil {

@@ -12,7 +12,10 @@ import (
 
 // askEach runs a hedged request for each peer's piece, with the following peers as its backups.
 func (p *peers) askEach(ctx context.Context, t *testing.T, h Hedge) time.Duration {
-	client := NewClient(p)
+	return p.askEachWith(ctx, t, NewClient(p), h)
+}
+
+func (p *peers) askEachWith(ctx context.Context, t *testing.T, client *Client, h Hedge) time.Duration {
 	start := time.Now()
 	var requests sync.WaitGroup
 	for k := range p.list {

@@ -65,6 +65,7 @@ type peerState struct {
 	slowest   time.Duration // the slowest recent round trip, as of slowestAt
 	slowestAt time.Time
 
+	judged       bool // a finding has been adopted
 	adopted      Finding
 	adoptedUntil time.Time
 

@@ -37,6 +37,7 @@ func (c *Client) Adopt(id netconf.ID, f Finding) {
 	defer d.mu.Unlock()
 	p := d.peer(id)
 	isNews := f.Suspected && !p.standing().Suspected
+	p.judged = true
 	p.adopted = f
 	p.adoptedUntil = time.Now().Add(FindingLife)
 
@@ -45,6 +46,14 @@ func (c *Client) Adopt(id netconf.ID, f Finding) {
 			w.notify()
 		}
 	}
+}
+
+// confirms reports whether a peer is suspected, and by more than this node's own pings if other nodes judge that peer for it.
+func (d *detector) confirms(id netconf.ID) bool {
+	silent, impaired := d.verdict(id)
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return impaired || (silent && !d.peers[id].judged)
 }
 
 // Vouch puts off the next ping of a peer by d, unless the peer is watched by Watch or AwaitSuspicion.

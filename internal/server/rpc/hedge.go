@@ -47,8 +47,8 @@ type Hedge struct {
 	After time.Duration
 	// MoreDelay, if set, is added to Delay each time that a wait begins.
 	MoreDelay func() time.Duration
-	// Cost, if set, holds back a backup for a late answer that will have arrived before the backup's could,
-	// and counts against the client's budget in bytes.
+	// Cost, if set, counts against the client's budget in bytes. Delay is then at least its Time,
+	// so a backup for a late answer is paid for only once as much has been lost by waiting.
 	Cost Cost
 	// Repeats, if set, limits the backups that are asked because a node is late.
 	Repeats *RepeatBudget
@@ -107,7 +107,7 @@ func (c *Client) HedgeGroup(ctx context.Context, hedges []Hedge) ([][]Answer, er
 			if left <= max(1, len(hedges)/3) {
 				markLate()
 			} else if left == len(hedges)-1 {
-				time.AfterFunc(8*max(h.Delay, MinHedgeDelay), markLate)
+				time.AfterFunc(max(8*max(h.Delay, MinHedgeDelay), 2*h.Cost.Time), markLate)
 			}
 			return err
 		})
@@ -143,11 +143,8 @@ type fanOutState struct {
 
 	width   int // calls to keep running, not counting backups
 	states  []callState
-	arrived []*progress // of each call's latest run, if there is a Cost
-	// patienceEnds is when an answer that is arriving stops holding back a backup, however nearly complete it seems.
-	patienceEnds time.Time
-	cursor       int // the next call of this pass through the list
-	overdue      int // the calls before this one in the list have had their time
+	cursor  int // the next call of this pass through the list
+	overdue int // the calls before this one in the list have had their time
 	// doubtful is set once a node has been silent or late. The cause may be that this node cannot
 	// hear, or that all are overloaded, and more calls would then only add load. So from then on
 	// a node is asked only if it answers a ping in time, and if it is still needed by then.
@@ -180,7 +177,7 @@ func (f *fanOutState) count(s callState) (suspected, overdue, trusted int) {
 		switch {
 		case !isSuspected && i >= f.overdue:
 			trusted++
-		case s == running && f.hedged() && !f.mayBypass(i, isSuspected):
+		case s == running && f.hedged() && !f.mayBypass(f.Calls[i].To):
 			trusted++
 			f.overBudget = true
 		case isSuspected:
@@ -254,10 +251,6 @@ func (f *fanOutState) startMore() {
 func (f *fanOutState) start(i int, state callState) {
 	f.states[i] = state
 	call := f.Calls[i]
-	if f.Cost.Time > 0 {
-		f.arrived[i] = new(progress)
-		call = f.arrived[i].follow(call)
-	}
 	late := f.overdue > 0
 	unwatch := func() {}
 	if f.hedged() && !f.client.isSelf(call.To) {
@@ -345,24 +338,9 @@ func (f *fanOutState) failure() error {
 // size is the most bytes that one call moves.
 func (f *fanOutState) size() int { return len(f.Calls[0].Body) + f.Calls[0].Limit }
 
-// mayBypass reports whether a backup may be asked while call i is running.
-func (f *fanOutState) mayBypass(i int, suspected bool) bool {
-	if !suspected && f.backupCannotWin(i) {
-		return false
-	}
-	return f.client.budget.bypass(f.Calls[i].To, suspected, f.Cost)
-}
-
-// backupCannotWin reports whether call i's answer is arriving, and will be complete before a new backup's could be. The
-// slow end may also be this node's own link, which a backup's answer would have to share.
-func (f *fanOutState) backupCannotWin(i int) bool {
-	if f.Cost.Time == 0 || !f.arrived[i].endsWithin(f.Cost.Time) {
-		return false
-	}
-	if f.patienceEnds.IsZero() {
-		f.patienceEnds = time.Now().Add(2 * f.Cost.Time)
-	}
-	return time.Now().Before(f.patienceEnds)
+// mayBypass reports whether a backup may be asked while a call to a node is running.
+func (f *fanOutState) mayBypass(id netconf.ID) bool {
+	return f.client.budget.bypass(id, f.client.detector.confirms(id), f.Cost)
 }
 
 // affordBackup reports whether one more may be asked, and charges Repeats if it must.
@@ -376,7 +354,7 @@ func (f *fanOutState) affordBackup() bool {
 
 // hedgeDelay is Delay, plus an allowance for a first choice that has been slow to answer pings.
 func (f *fanOutState) hedgeDelay() time.Duration {
-	delay := max(f.Delay, MinHedgeDelay) + f.client.detector.allowance(f.Calls[0].To)
+	delay := max(f.Delay, MinHedgeDelay, f.Cost.Time) + f.client.detector.allowance(f.Calls[0].To)
 	if f.MoreDelay != nil {
 		delay += f.MoreDelay()
 	}
@@ -394,7 +372,6 @@ func (c *Client) fanOut(ctx context.Context, h Hedge, width int) ([]Answer, erro
 	h.Need = max(h.Need, 1)
 	f := &fanOutState{
 		Hedge: h, client: c, ctx: lingering, lingering: lingering, width: max(width, h.Need), states: make([]callState, len(h.Calls)),
-		arrived:   make([]*progress, len(h.Calls)),
 		events:    make(chan event, len(h.Calls)), // each call runs once at a time, so no send blocks
 		suspicion: make(chan struct{}, 1),
 	}

@@ -3,7 +3,6 @@ package rpc
 import (
 	"context"
 	"errors"
-	"io"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httptrace"
@@ -30,8 +29,6 @@ type peer struct {
 	oneWay bool          // it hears nothing after its first call
 	// roundTrip, if set, is how long it takes to answer a ping that is sent now.
 	roundTrip func() time.Duration
-	// sending, if set, makes its answer long. It is the time that the nth part takes to arrive.
-	sending func(nth int) time.Duration
 }
 
 type peers struct {
@@ -70,10 +67,6 @@ func (p *peers) RoundTrip(r *http.Request) (*http.Response, error) {
 		case <-due:
 			resp := httptest.NewRecorder().Result()
 			resp.StatusCode, resp.ContentLength = max(me.status, http.StatusOK), 0
-			if me.sending != nil {
-				resp.ContentLength = longAnswer
-				resp.Body = io.NopCloser(&trickle{ctx: r.Context(), takes: me.sending})
-			}
 			return resp, nil
 		case <-r.Context().Done():
 			return nil, r.Context().Err()

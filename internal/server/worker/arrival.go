@@ -4,7 +4,6 @@ import (
 	"context"
 	"iter"
 	"sync"
-	"time"
 
 	"github.com/harborline/deaddrop/internal/protocol/arena"
 	"github.com/harborline/deaddrop/internal/protocol/mix"
@@ -82,20 +81,17 @@ type incoming struct {
 	free     func() // ends the round's hold on memory, and may be called again
 }
 
-// peel opens onions of the given size as they arrive. It returns the last that it saw, and the time that it spent peeling.
-func (in *incoming) peel(ctx context.Context, shard *mix.Shard, size int) (onions []byte, spent time.Duration) {
+// peel opens onions of the given size as they arrive. It returns the last that it saw.
+func (in *incoming) peel(ctx context.Context, shard *mix.Shard, size int) (onions []byte) {
 	sorted := true
 	for output := range in.Prefixes(ctx) {
 		if len(output) < mix.OutputHeaderSize {
 			continue
 		}
 		onions = output[mix.OutputHeaderSize:]
-
-		start := time.Now()
 		sorted = sorted && shard.CheckOrder(onions, mix.ShuffleKey(output)) == nil // Scatter has the last word
 		shard.Reserve(cap(onions) / size)
 		shard.Peel(onions)
-		spent += time.Since(start)
 	}
-	return onions, spent
+	return onions
 }

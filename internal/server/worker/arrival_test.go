@@ -40,8 +40,7 @@ func TestAnArrivalIsPeeledBeforeItIsComplete(t *testing.T) {
 		a := &incoming{Arrival: NewArrival()}
 		result := make(chan []byte)
 		go func() {
-			onions, _ := a.peel(t.Context(), shard, size)
-			result <- onions
+			result <- a.peel(t.Context(), shard, size)
 		}()
 
 		a.Grow(output[:mix.OutputHeaderSize+2*size])

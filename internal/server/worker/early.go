@@ -4,7 +4,6 @@ import (
 	"context"
 	"time"
 
-	"github.com/harborline/deaddrop/internal/host/sleep"
 	"github.com/harborline/deaddrop/internal/protocol/arena"
 	"github.com/harborline/deaddrop/internal/protocol/mix"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
@@ -83,20 +82,6 @@ func (w *Worker) serveEarlyCell(ctx context.Context, req rpc.Request, args api.C
 		return nil, rpc.ErrMissing
 	}
 	return r.Lend(req, r.Memory, early.cells[args.Bucket])
-}
-
-// cellsDue ends when shard i's cells, early or not, may be overdue. That is once the input is logged, and
-// the shard's worker has had time to fetch and peel any onions that are not in its first log.
-func (r *Round) cellsDue(i int) *Future[any] {
-	return Once(r, Step{Name: "cells due", Index: i}, func() (any, error) {
-		input, err := r.inputRecord().Wait(r.Ctx)
-		if err == nil && i < len(input.Shards) && len(input.Shards[i]) > 0 {
-			share := float64(input.Source(i).Len-input.Shards[i][0].Len) / float64(r.Edition.FullShard(1))
-			work := time.Duration(share * float64(r.Net.WorkOnShard(r.Number, 1, r.shardFetch())))
-			sleep.For(r.Ctx, 2*min(work, r.Net.MaxPeelSpread()))
-		}
-		return nil, nil
-	})
 }
 
 // pullEarlyCells fetches bucket j's early cells, if there are any. It must not look into them.

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"sync"
-	"time"
 
 	"github.com/harborline/deaddrop/internal/protocol/arena"
 	"github.com/harborline/deaddrop/internal/protocol/mix"
@@ -155,7 +154,7 @@ func (r *Round) peeled(i int) *Future[*mix.Peeled] {
 		if err != nil {
 			return nil, err
 		}
-		shard, input, spent, err := r.peelInput(mixer, i)
+		shard, input, err := r.peelInput(mixer, i)
 		if shard != nil {
 			defer r.mixing.Go(shard.Erase) // the cells need not wait for it
 		}
@@ -167,43 +166,35 @@ func (r *Round) peeled(i int) *Future[*mix.Peeled] {
 			return nil, err
 		}
 
-		start := time.Now()
 		peeled, err := shard.Scatter(input, logged)
 		if err != nil {
 			return nil, err
 		}
-		// lastPeel sets a hedge delay, which an observer of the network can measure. So it must
-		// not include the time of the last position's scatter, which the jitter hides.
-		if !mixer.Last() {
-			spent += time.Since(start)
-		}
-		r.lastPeel.Store(int64(spent))
 		r.AtEnd(peeled.Erase)
 		return peeled, nil
 	})
 }
 
-// peelInput makes a shard's noise, and decrypts its input as that arrives. It also
-// returns how long the decryption took after the deadline. The caller must erase the
-// shard if there is one, even after an error.
-func (r *Round) peelInput(mixer *mix.Round, i int) (shard *mix.Shard, input []byte, spent time.Duration, err error) {
+// peelInput makes a shard's noise, and decrypts its input as that arrives. The caller
+// must erase the shard if there is one, even after an error.
+func (r *Round) peelInput(mixer *mix.Round, i int) (shard *mix.Shard, input []byte, err error) {
 	if r.Self.Position == 1 {
 		shard, input, err = r.peelUploads(i)
 	} else {
 		received := r.received(mixer.Shape, i)
 		if shard, err = r.noise(i).Take(r.Ctx); err != nil {
-			return nil, nil, 0, err
+			return nil, nil, err
 		}
 		shard.Digester = &r.arrival(i).digester
 		shard.AfterInput = r.arrival(i).free
-		input, spent = r.arrival(i).peel(r.Ctx, shard, onion.SizeAt(r.Self.Position))
+		input = r.arrival(i).peel(r.Ctx, shard, onion.SizeAt(r.Self.Position))
 		_, err = received.Wait(r.Ctx)
 		err = cmp.Or(err, r.Ctx.Err())
 	}
 	if err == nil {
 		r.noteShard(i)
 	}
-	return shard, input, spent, err
+	return shard, input, err
 }
 
 // BackupCost is what it costs one of a position's backup workers to compute a piece.
@@ -241,14 +232,9 @@ func (r *Round) cellRequest(endpoint api.Endpoint[api.CellArgs], shape mix.Shape
 	order, err := r.ShardOrder(i)
 	limit := shape.CellSize(r.Edition.ShardLimit(shape.Position))
 	call := endpoint.CallUpTo(limit, api.CellArgs{Round: r.Number, Shard: i, Bucket: j}, nil)
-
-	// The longer peeling takes, the more the finishing times of healthy workers differ.
-	delay := rpc.MinHedgeDelay + min(time.Duration(r.lastPeel.Load())/2, r.Net.MaxPeelSpread())
-	request := rpc.Hedge{Calls: call.Each(order), Delay: delay}
+	request := rpc.Hedge{Calls: call.Each(order)}
 	if shape.Position == 1 {
-		// Peeling normally ends before the deadline, so lastPeel does not say how long a backup worker needs.
-		request.Delay += r.Net.WorkOnShard(r.Number, 1, r.shardFetch()) / 2
-		request.Due = r.cellsDue(i).Done
+		request.Due = r.inputRecord().Done // early cells are not overdue before that either
 	}
 	return request, err
 }

@@ -80,7 +80,7 @@ func (r *Round) run() {
 				r.peeled(i)
 			}
 		}
-		r.standBy(shape)
+		r.warmForRoster(shape)
 	}
 	<-r.Ctx.Done()
 }

@@ -26,7 +26,7 @@ const (
 	testInterval = 750 * time.Millisecond
 	// testsWantedFor is how long the tests go on after a ping.
 	testsWantedFor = 2 * time.Second
-	// idleAfter is three of the failure detector's intervals, and lets the last piece cross a long link.
+	// idleAfter is three of the failure detector's intervals.
 	idleAfter = 600 * time.Millisecond
 
 	// A link's test calls one worker. If that has not answered after linkPatience, the fault may be its own,
@@ -96,14 +96,6 @@ func (t *selfTests) do(f func()) {
 func (t *selfTests) noteAwaited(call context.Context) {
 	t.do(func() { t.awaited++ })
 	context.AfterFunc(call, func() { t.do(func() { t.awaited-- }) })
-}
-
-// positionIsIdle reports whether nobody waits for this worker, and the replicas have slowed or stopped their pings.
-// After a deadline, they do that once nobody waits for any worker.
-func (t *selfTests) positionIsIdle() bool {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	return t.awaited == 0 && time.Since(t.checked) > idleAfter
 }
 
 func result(passing, failing bool) byte {

@@ -97,7 +97,6 @@ type Worker struct {
 
 	store       Store // nil except at position 1
 	started     time.Time
-	lastPeel    atomic.Int64 // how long the last shard took, as a time.Duration
 	tests       *selfTests
 	bulletins   *replicaclient.Bulletins
 	serveFiller api.Handler[int]

@@ -8,7 +8,6 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"github.com/harborline/deaddrop/internal/host/sleep"
 	"github.com/harborline/deaddrop/internal/protocol/mix"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
@@ -16,86 +15,8 @@ import (
 	"github.com/harborline/deaddrop/internal/server/rpc"
 )
 
-// A worker is the first backup worker for some shards and buckets. Computing those in every round would
-// double the cost of mixing, so it does only what is cheap in advance: it keeps the connections that
-// it would need at full speed, and it monitors the workers that it would replace or call.
-
-// An assignment is a shard or a bucket for which this worker is the first or the second choice.
-type assignment struct {
-	first netconf.ID // the first choice, which may be this worker
-	begin func()     // starts all of its steps
-
-	// sources are the first two choices for its input, in the previous or the next position.
-	sources []netconf.ID
-}
-
-func (r *Round) assignments(shape mix.Shape) (all []assignment) {
-	p := r.Self.Position
-	for i := range shape.Shards {
-		order, err := r.ShardOrder(i)
-		if err != nil || !slices.Contains(order[:2], r.Self) {
-			continue
-		}
-		a := assignment{first: order[0], begin: func() { r.Replies(shape, i) }}
-		if p > 1 {
-			a.sources = r.firstTwo(p-1, i)
-		}
-		all = append(all, a)
-	}
-
-	for j := range shape.Buckets {
-		order := r.firstTwo(p, j)
-		if !slices.Contains(order, r.Self) {
-			continue
-		}
-		a := assignment{first: order[0], begin: func() { r.returned(shape, j) }}
-		if !shape.Last() {
-			a.sources = r.firstTwo(p+1, j)
-		}
-		all = append(all, a)
-	}
-	return all
-}
-
-// firstTwo returns the first choice for a piece and its backup worker, or nothing if the round has ended.
-func (r *Round) firstTwo(position, piece int) []netconf.ID {
-	order, _ := r.order(position, piece)
-	return order[:min(len(order), 2)]
-}
-
-// standBy returns when the position has served all its pieces, or at WatchEnds.
-func (r *Round) standBy(shape mix.Shape) {
-	assignments := r.assignments(shape)
-	var watches sync.WaitGroup
-	defer watches.Wait()
-	watches.Go(func() { r.warmForRoster(shape) })
-	if r.Clock.SleepUntil(r.Ctx, r.Net.Start(r.Number)) != nil {
-		return
-	}
-
-	ctx, cancel := r.Clock.Until(r.Ctx, r.Net.WatchEnds(r.Number))
-	defer cancel()
-	for _, a := range assignments {
-		if a.first == r.Self {
-			continue
-		}
-		// It takes over without being asked, since the callers in other positions are slower to notice.
-		watches.Go(func() {
-			if r.Client.AwaitSuspicion(ctx, a.first) {
-				a.begin()
-				r.Client.Watch(ctx, a.first) // a false suspicion ends with the next answer
-			}
-		})
-		// If the source has failed too, both failures then cost one timeout, and not one each.
-		if a.sources != nil {
-			watches.Go(func() { r.Client.Watch(ctx, a.sources[0]) })
-		}
-	}
-
-	r.Clock.SleepUntil(ctx, r.Net.Deadline(r.Number))
-	for !r.tests.positionIsIdle() && sleep.For(ctx, idleAfter/6) {
-	}
-}
+// A worker is the first backup worker for some shards and buckets. Computing those in every round would double
+// the cost of mixing, so it only keeps the connections that it would need at full speed, and waits to be asked.
 
 // warmForRoster prepares the connections that the roster calls for. If the round has started by then,
 // there is time only for those between first choices. Most are warm already.
