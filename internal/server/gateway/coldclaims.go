@@ -128,7 +128,7 @@ func (g *Gateway) answerColdRound(round uint64, c class, rows []row) {
 
 	g.startColdCall(toReplicas, func(ctx context.Context) {
 		if denial != 0 {
-			g.deliver(ctx, g.Relay.Denial(ctx, round, denial), parcelOfClaims(0, c, rows), nil)
+			g.deliver(ctx, g.Relay.Denial(ctx, round, denial), parcelOfClaims(0, c, rows), nil, nil)
 			return
 		}
 		end, err := g.Relay.End(ctx, round)
@@ -145,7 +145,7 @@ func (g *Gateway) answerColdRound(round uint64, c class, rows []row) {
 func (g *Gateway) lookUpCold(end relay.Ending, c class, rows []row) {
 	for shard, rows := range byShard(end, rows) {
 		if len(rows) > 0 {
-			g.startColdCall(end.StoredBy(shard), func(ctx context.Context) { g.deliver(ctx, end, parcelOfClaims(shard, c, rows), nil) })
+			g.startColdCall(end.StoredBy(shard), func(ctx context.Context) { g.deliver(ctx, end, parcelOfClaims(shard, c, rows), nil, nil) })
 		}
 	}
 }

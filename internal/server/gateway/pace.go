@@ -36,6 +36,9 @@ const (
 const (
 	// maxUnsent is in bytes of the kernel's memory. It is about 150 outcomes.
 	maxUnsent = 128 << 10
+	// On a slow link so many take longer than TCP waits for an acknowledgement, and every connection then sends
+	// its packets again. So while the queue outlasts the longest look, its room shrinks, down to minUnsent.
+	minUnsent = maxUnsent / 4
 	// maxUnsentWait is the longest wait for a queue that gets no shorter. The answers to a flood could otherwise stop the outcomes.
 	maxUnsentWait = 100 * time.Millisecond
 	// The time between two looks at a long queue follows the link's speed, within these bounds.
@@ -86,6 +89,7 @@ type pace struct {
 	clean   time.Duration // for how long outcomes have used the rate since the last drop
 	due     time.Time     // when the rate allows the next batch
 	look    time.Duration // see minLook
+	room    int           // see minUnsent
 	lowest  int           // the shortest queue of the present wait
 	movedAt time.Time     // when the queue was last found short, or shorter than that
 	drops   uint64
@@ -95,7 +99,7 @@ type pace struct {
 
 // newPace takes the operator's ceiling or zero, and the rate that the gateway's quota needs.
 func newPace(ceiling int, needed float64, dropped func() uint64) *pace {
-	p := &pace{dropped: dropped, look: time.Millisecond}
+	p := &pace{dropped: dropped, look: time.Millisecond, room: maxUnsent}
 	p.least = cmp.Or(float64(ceiling)/2, max(needed, lowestRate))
 	p.most = cmp.Or(float64(ceiling), highestRate)
 	p.rate = p.most
@@ -211,20 +215,35 @@ func (p *pace) grow(n int, takes time.Duration) {
 // queueIsLong reports whether a batch must wait for the kernel's queue. The caller holds p.mu.
 func (p *pace) queueIsLong(unsent int, now, began time.Time, waited bool) bool {
 	// Each look costs as much as several responses, so a wait should last until much of the queue has left, but not all.
-	if waited && unsent > maxUnsent {
+	switch {
+	case !waited:
+	case unsent > 2*maxUnsent: // it is a flood's answers, to which a smaller room would give more of the link
+		p.look, p.room = min(2*p.look, maxLook), maxUnsent
+	case unsent > p.room && p.look < maxLook:
 		p.look = min(2*p.look, maxLook)
-	} else if waited && unsent < maxUnsent/4 {
+	case unsent > p.room:
+		p.room = max(p.room*3/4, minUnsent)
+	case unsent < p.room/4 && p.room < maxUnsent:
+		p.room = min(p.room*5/4, maxUnsent)
+	case unsent < p.room/4:
 		p.look = max(p.look/2, minLook)
 	}
 
 	if !waited {
 		p.lowest = unsent
 	}
-	if unsent <= maxUnsent || unsent < p.lowest {
+	if unsent <= p.room || unsent < p.lowest {
 		p.lowest = unsent
 		p.movedAt = now
 	}
-	return unsent > maxUnsent && min(now.Sub(began), now.Sub(p.movedAt)) < maxUnsentWait
+	return unsent > p.room && min(now.Sub(began), now.Sub(p.movedAt)) < maxUnsentWait
+}
+
+// batch is how many responses should be written together.
+func (p *pace) batch() int {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return batchSize * p.room / maxUnsent
 }
 
 // followDrops lowers the rate if the machine has just dropped packets. The caller holds p.mu.
@@ -248,12 +267,13 @@ func (p *pace) followDrops(now time.Time) {
 }
 
 // linkIsNeeded reports whether a round's second copies would take a full link from the next round's intake. That is so if
-// the other responses, for which it waits, are still leaving the machine a third of a period after the deadline.
+// the other responses, for which it waits, are still leaving the machine when the copies could no longer end before the uploads.
 func (g *Gateway) linkIsNeeded(round uint64) bool {
 	g.pace.mu.Lock()
 	g.pace.giveWay(secondCopy)
 	g.pace.mu.Unlock()
-	return g.unsent() > maxUnsent/4 && g.Relay.Now().Sub(g.Net.Deadline(round)) > g.Net.Period/3
+	_, spread := g.spans()
+	return g.unsent() > minUnsent/4 && g.Relay.Now().Sub(g.Net.Deadline(round))+spread.Of(g.Net.Period)/4 > g.Net.Period/2
 }
 
 // A writeLimit is the operator's ceiling on the outcomes over TLS.
@@ -298,7 +318,9 @@ func (g *Gateway) sendPaced(pr priority, all []int32, unsent func() int, limit w
 	out := g.outbox()
 	defer out.release()
 
-	for batch := range slices.Chunk(all, batchSize) {
+	for len(all) > 0 {
+		batch := all[:min(len(all), g.pace.batch())]
+		all = all[len(batch):]
 		if !g.pace.take(g.ctx, pr, len(batch), unsent) {
 			return
 		}

@@ -1,6 +1,7 @@
 package gateway_test
 
 import (
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -169,4 +170,51 @@ func TestSecondCopiesDelayNoAnswerOfTheNextRound(t *testing.T) {
 			}
 		})
 	}
+}
+
+// TCP sends a packet again after 200 ms, and the servers' own packets share the queue. The link must be kept busy all the same.
+func TestOutcomesKeepASlowLinksQueueShort(t *testing.T) {
+	const count, perSecond = 3000, 1000
+	withFixture(t, 1, 2*count, func(f *fixture) {
+		link := &slowInterface{interval: time.Second / perSecond, queue: 400}
+		s := f.start(0, link.behindQueue(0))
+		uploadAll(s, 1, s.newClients(count, 1, count))
+		f.sleepUntil(1, 0)
+		link.activate()
+
+		const needed = count * time.Second / perSecond
+		for after := needed / 4; after < needed; after += 10 * time.Millisecond {
+			f.sleepUntil(1, commitTime+after)
+			if queued := (queuedInterface{link}).Unsent() / memoryPerDatagram; queued == 0 || queued > perSecond/10 {
+				f.Fatalf("%v after the commit, the queue has %d datagrams", after, queued)
+			}
+		}
+	})
+}
+
+// A client that heard nothing would dial another gateway. That helps only if this one cannot fetch its reply.
+func TestAnOutcomeThatWaitsAtThePaceIsCalledPending(t *testing.T) {
+	withFixture(t, 1, 100, func(f *fixture) {
+		s := f.start(0, func(cfg *gateway.Config) { cfg.Writes = 1 })
+		f.sleepUntil(2, -period/2)
+		claims := map[*connection]func(){}
+		for k := range 20 {
+			c, u := s.connectFrom(k).welcomed(), upload(2)
+			c.request(u)
+			listen(c, 600*time.Millisecond)
+			claims[c] = func() { c.request(claimOf(u)) }
+		}
+
+		f.sleepUntil(2, commitTime)
+		var listening sync.WaitGroup
+		for c, claim := range claims {
+			time.AfterFunc(6*time.Second, claim)
+			listening.Go(func() {
+				if len(listen(c, 6200*time.Millisecond)) == 0 {
+					f.Error("a claim met silence")
+				}
+			})
+		}
+		listening.Wait()
+	})
 }

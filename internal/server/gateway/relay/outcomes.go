@@ -105,6 +105,7 @@ func lookupCall(endpoint api.Endpoint[api.ShardArgs], round uint64, shard int, i
 // Prefetched is replies that were asked for before their round ended. Only Lookup can
 // read them, and it needs the round's Ending, so no reply can leave before the commit.
 type Prefetched struct {
+	cancel   context.CancelFunc
 	done     chan struct{}
 	arriving chan struct{} // signalled by each part of the answer
 	found    []byte        // nil if the call failed
@@ -124,7 +125,8 @@ func (r *Relay) Prefetch(ctx context.Context, round uint64, shard int, ids []oni
 	pair := open.Logs[shard]
 	workers := r.net.At(round).Nearest(r.self, record.Workers(pair[1].Worker, pair[0].Worker))
 
-	p := &Prefetched{done: make(chan struct{}), arriving: make(chan struct{}, 1)}
+	ctx, cancel := context.WithCancel(ctx)
+	p := &Prefetched{cancel: cancel, done: make(chan struct{}), arriving: make(chan struct{}, 1)}
 	call := lookupCall(api.Prefetch, round, shard, ids)
 	call.Arriving = func([]byte) {
 		select {
@@ -181,6 +183,7 @@ func (p *Prefetched) wait() []byte {
 	if p == nil {
 		return nil
 	}
+	defer p.cancel() // a lookup takes its place
 	for limit := time.After(maxPrefetchWait); ; {
 		select {
 		case <-p.done:
@@ -222,7 +225,7 @@ var errLost = errors.New("every copy of the reply table is lost")
 // rpc.ErrGone if none has it. That may be out of date, so the error is errLost only if each source then says that it has no copy.
 func (r *Relay) askUnlessLost(ctx context.Context, holders []rpc.Call, sources func() []rpc.Call) ([]byte, error) {
 	for {
-		found, err := r.client.First(ctx, rpc.Hedge{Calls: holders, Eager: true, Final: rpc.ErrGone})
+		found, err := r.client.First(ctx, rpc.Hedge{Calls: holders, Eager: true, Repeats: r.repeats, Final: rpc.ErrGone})
 		if !errors.Is(err, rpc.ErrGone) {
 			return found, err
 		}

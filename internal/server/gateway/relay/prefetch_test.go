@@ -20,7 +20,8 @@ func TestAPrefetchIsWaitedForWhileItArrives(t *testing.T) {
 		"it trickles": {parts: 100, want: maxPrefetchWait},
 	} {
 		bubble.Test(t, func(t *testing.T) {
-			p := &Prefetched{done: make(chan struct{}), arriving: make(chan struct{}, c.parts), found: []byte{1}}
+			cancelled := false
+			p := &Prefetched{cancel: func() { cancelled = true }, done: make(chan struct{}), arriving: make(chan struct{}, c.parts), found: []byte{1}}
 			go func() {
 				for range c.parts {
 					time.Sleep(gap)
@@ -34,6 +35,9 @@ func TestAPrefetchIsWaitedForWhileItArrives(t *testing.T) {
 			began := time.Now()
 			if found := p.wait(); (found != nil) != c.ends || time.Since(began) != c.want {
 				t.Errorf("%s: the wait gave %v after %v", name, found, time.Since(began))
+			}
+			if !cancelled {
+				t.Errorf("%s: the prefetch goes on beside the lookup", name)
 			}
 			time.Sleep(time.Minute)
 		})
