@@ -221,12 +221,22 @@ type route struct {
 	conn             *conn
 }
 
-// commit sends a round's outcomes, paced to fit the link.
+// commit sends a round's outcomes, paced to fit the link. As at a gateway, each client's first copy goes before any further one.
 func (w *crowd) commit(number uint64) {
 	r := w.round(number)
 	r.committed = true
 	var delay time.Duration
+	var first, further []route
+	seen := map[*member]bool{}
 	for _, to := range r.order {
+		if seen[to.member] {
+			further = append(further, to)
+		} else {
+			first = append(first, to)
+		}
+		seen[to.member] = true
+	}
+	for _, to := range slices.Concat(first, further) {
 		delay += w.packetTime() * 5 / 4
 		w.after(delay, r.routes[to].tellOutcome)
 	}

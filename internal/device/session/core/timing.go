@@ -64,6 +64,10 @@ func (m *Machine) noteCongestion() {
 // crowded reports whether one request from each client takes a noticeable part of a gateway's period.
 func (m *Machine) crowded() bool { return m.spreadTime() > m.net.Period/30 }
 
+// packed reports whether the gateways' links have so little room that the clients' own timetable could jam one. TCP then
+// sends each packet several times, which keeps the link jammed; see journal/slow-hosts.md.
+func (m *Machine) packed() bool { return m.spreadTime() > 2500*time.Millisecond }
+
 // reached reports whether a timer has fired. If not, it makes Next wake up in time for it.
 func (m *Machine) reached(timer instant) bool {
 	if m.now < timer {
