@@ -133,3 +133,10 @@ Between runs 49 and 53, requests for keys fell from 280,000 to 119,000 for a mac
 - **A late round makes every client claim.** A gateway could instead announce a new E, which needs a change of protocol.
 - **One slow worker in a position costs 2 to 4 s,** and a host's load changes faster than the probe runs.
 - **Uploads use 12 s of the period.** A wider window would lower their peak in proportion, but a reply then misses the next onion more often.
+
+## The third set of questions
+
+These were written before any machine was borrowed. [The model of slow hosts](slow-hosts.md) no longer collapses, but its pings weigh fifty times too much, and its shards are fifty times too small.
+
+8. With no machine replaced by hand, do ten rounds of 10,000,000 clients now commit, with 99.9% in? How long do they take, and why is the last machine of each phase last?
+9. What does a lost zone cost 5,000,000 clients with 1% loss, now that TLS clients no longer check their links on full gateways?
