@@ -175,17 +175,6 @@ func (s *Store) Missing(round uint64, total int) (pages []int) {
 	return pages
 }
 
-// Whole reports whether the index has every page of a board, and how many those are. An
-// aborted round's board is whole with none. Whole does not touch the disk.
-func (s *Store) Whole(round uint64) (total int, ok bool) {
-	for _, f := range s.filesOf(round) {
-		if f.header != nil {
-			return len(f.header), len(s.Missing(round, len(f.header))) == 0
-		}
-	}
-	return 0, false
-}
-
 // read opens a file for as long as use takes.
 func (s *Store) read(name string, use func(durable.File) error) error {
 	s.reads <- struct{}{}

@@ -26,8 +26,19 @@ func before(first uint64) func(uint64) bool {
 	return func(round uint64) bool { return round < first }
 }
 
+// whole reports whether the index has every page of a board, and how many those are. An
+// aborted round's board is whole with none.
+func (s *Store) whole(round uint64) (total int, ok bool) {
+	for _, f := range s.filesOf(round) {
+		if f.header != nil {
+			return len(f.header), len(s.Missing(round, len(f.header))) == 0
+		}
+	}
+	return 0, false
+}
+
 func isWhole(s *Store, round uint64) bool {
-	_, whole := s.Whole(round)
+	_, whole := s.whole(round)
 	return whole
 }
 
@@ -49,7 +60,7 @@ func TestLeavesMakeUpThePagesAfterARestart(t *testing.T) {
 
 		s = New(folder)
 		nt.Must(0, s.Sweep(before(1)))
-		if total, whole := s.Whole(1); !whole || total != len(pages) {
+		if total, whole := s.whole(1); !whole || total != len(pages) {
 			t.Errorf("in files %v, the board has %d pages, and whole is %v", files, total, whole)
 		}
 		for page, want := range pages {
@@ -124,7 +135,7 @@ func TestAStoreOffersOnlyWhatIsWhole(t *testing.T) {
 			t.Errorf("round %d is still offered", round)
 		}
 	}
-	if total, whole := s.Whole(7); !whole || total != 0 {
+	if total, whole := s.whole(7); !whole || total != 0 {
 		t.Error("the record of an abort was lost")
 	}
 	if nt.Must(0, s.Put(2, 2, pages)); !isWhole(s, 2) {
