@@ -68,10 +68,9 @@ func (l *Ledger) replaceSilentLeader(ctx context.Context, m *member) {
 	}
 }
 
-// resignIfWritesStall asks a follower to take over if this leader's entries are not committed although a
-// majority of the others answer it. Heartbeats are small and have a connection of their own, so Raft
-// keeps a leader whose large packets are lost. Raft's own transfer would first need those entries.
-func (l *Ledger) resignIfWritesStall(ctx context.Context, m *member) {
+// whileWritesWait calls act at each look at which this leader's entries have waited so long for a commit.
+// If act reports that it has done something, the wait is timed anew.
+func (m *member) whileWritesWait(ctx context.Context, limit time.Duration, act func(raft.Status) bool) {
 	var committed uint64
 	for since := time.Now(); sleep.UntilTick(ctx, pollEvery); {
 		s := m.raft.Status()
@@ -80,10 +79,17 @@ func (l *Ledger) resignIfWritesStall(ctx context.Context, m *member) {
 			committed = s.GetCommit()
 			since = time.Now()
 		}
-		if time.Since(since) < stalledAfter {
-			continue
+		if time.Since(since) >= limit && act(s) {
+			since = time.Now()
 		}
+	}
+}
 
+// resignIfWritesStall asks a follower to take over if this leader's entries are not committed although a
+// majority of the others answer it. Heartbeats are small and have a connection of their own, so Raft
+// keeps a leader whose large packets are lost. Raft's own transfer would first need those entries.
+func (l *Ledger) resignIfWritesStall(ctx context.Context, m *member) {
+	m.whileWritesWait(ctx, stalledAfter, func(s raft.Status) bool {
 		var answering []int
 		for _, peer := range rand.Perm(l.cfg.replicas()) {
 			if peer != l.cfg.Self && s.Progress[memberID(m.cluster, peer)].RecentActive {
@@ -91,51 +97,40 @@ func (l *Ledger) resignIfWritesStall(ctx context.Context, m *member) {
 			}
 		}
 		if len(answering) < netconf.Majority(l.cfg.replicas()) {
-			continue
+			return false
 		}
 		longest := slices.MaxFunc(answering, func(a, b int) int {
 			return cmp.Compare(s.Progress[memberID(m.cluster, a)].Match, s.Progress[memberID(m.cluster, b)].Match)
 		})
 		_, err := l.call(ctx, longest, request{Op: opTakeOver, Epoch: m.epoch}, peerTimeout)
 		l.cfg.Log.Warn("asked another replica to lead the ledger, because this one's writes are not committed", "to", longest, "err", err)
-		since = time.Now()
-	}
+		return true
+	})
 }
 
 // resignIfHalfCut offers the lead to a follower if this leader's writes are slow, and it does not hear
 // every replica. A slow follower keeps its leader in place (patience.go), although another replica may
 // reach a majority that has no need of that disk.
 func (l *Ledger) resignIfHalfCut(ctx context.Context, m *member) {
-	var committed uint64
-	for since := time.Now(); sleep.UntilTick(ctx, pollEvery); {
-		s := m.raft.Status()
-		waiting := s.RaftState == raft.StateLeader && s.Progress[s.ID].Match > s.GetCommit()
-		if !waiting || s.GetCommit() != committed {
-			committed = s.GetCommit()
-			since = time.Now()
-		}
-		if time.Since(since) < slowCommit {
-			continue
-		}
-
+	m.whileWritesWait(ctx, slowCommit, func(s raft.Status) bool {
 		var unheard, ahead []int
 		for _, peer := range rand.Perm(l.cfg.replicas()) {
 			switch progress := s.Progress[memberID(m.cluster, peer)]; {
 			case peer == l.cfg.Self:
-			case progress.Match > committed:
+			case progress.Match > s.GetCommit():
 				ahead = append(ahead, peer)
 			case !progress.RecentActive:
 				unheard = append(unheard, peer)
 			}
 		}
 		if len(unheard) == 0 || len(ahead) == 0 {
-			continue
+			return false
 		}
 		if _, err := l.call(ctx, ahead[0], request{Op: opTakeOver, Epoch: m.epoch, Unheard: unheard}, peerTimeout); err == nil {
 			l.cfg.Log.Warn("asked another replica to lead the ledger, because it reaches replicas that this one does not", "to", ahead[0])
 		}
-		since = time.Now()
-	}
+		return true
+	})
 }
 
 // reachesMore reports whether this replica has a majority with fast disks, which includes one of the given replicas.
