@@ -110,13 +110,9 @@ func (s server) probe(ctx context.Context, peers []netconf.ID) (up []netconf.ID,
 	bodies, errs := s.client.BroadcastAll(ctx, api.Probe.Call(api.None{}, request).Each(replicas))
 	for i, err := range errs {
 		var answered []netconf.ID
-		switch {
-		case err == nil && json.Unmarshal(bodies[i], &answered) == nil:
+		if err == nil && json.Unmarshal(bodies[i], &answered) == nil {
 			up = append(up, answered...)
 			asked = asked || replicas[i] != s.cfg.ID // a replica that is starting reaches nobody yet
-		case errors.Is(err, rpc.ErrMissing): // it has not been upgraded yet, which must not make this node unready
-			up = append(up, s.cfg.ID)
-			asked = true
 		}
 	}
 	return up, asked

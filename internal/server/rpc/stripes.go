@@ -92,8 +92,7 @@ func (c *Client) isStriped(call Call) bool {
 // PaceMbit is the calling node's setting of that name.
 func (c *Client) PaceMbit() uint16 { return c.paceMbit }
 
-// sendStriped is Client.send over all of a peer's stripes. A peer that knows no stripes is asked in the ordinary way,
-// or every round would abort during an upgrade from 6c501405.
+// sendStriped is Client.send over all of a peer's stripes.
 func (c *Client) sendStriped(ctx context.Context, to route, call multiplex.Call) (status int, body []byte, err error) {
 	whole := &assembly{call: call}
 	calls, calling := errgroup.WithContext(ctx)
@@ -114,8 +113,6 @@ func (c *Client) sendStriped(ctx context.Context, to route, call multiplex.Call)
 	}
 
 	switch err := calls.Wait(); {
-	case err == ErrMissing && !whole.begun:
-		return c.send(ctx, to, call)
 	case err != nil:
 		return 0, nil, err
 	case !whole.begun || whole.arrived() < len(whole.answer):

@@ -77,14 +77,13 @@ func TestAStripedAnswerGrowsFromItsStart(t *testing.T) {
 	}
 }
 
-func TestAnEarlierReleaseIsAskedWithoutStripes(t *testing.T) {
-	content, mux := servePrefixes()
+func TestAMissingStripedAnswerIsReportedAsMissing(t *testing.T) {
 	peer := listenAsWorker0(t)
-	peer.serve(t, &mux.mux)
+	peer.serve(t, NewMux(1))
 	client := stripedClient(peer, 2)
 	defer client.pool.close()
-	if answer, err := client.Do(t.Context(), forPrefix(len(content))); err != nil || !bytes.Equal(answer, content) {
-		t.Errorf("%d bytes came: %v", len(answer), err)
+	if _, err := client.Do(t.Context(), forPrefix(1)); !errors.Is(err, ErrMissing) {
+		t.Errorf("got %v", err)
 	}
 }
 
