@@ -206,7 +206,7 @@ The command is the first comparison's.
 **This is a regression, and the ranges do not overlap.** The commit comes about 0.2 s later, and the replies need about 0.5 s more after it. Datagram clients now finish 0.5 s after TLS clients, where they used to finish together.
 With the table included, the ratio of the CPU times is 1.06. Most of the added CPU time is outside the gateways.
 
-We traced neither loss. [The gateways' pace](one-pace.md) is our guess for the time after the commit. Timing 82d20a6a against its parent would test that guess.
+We traced neither loss. [The gateways' pace](one-pace.md) is our guess for the time after the commit. Timing 82d20a6a against its parent would test that guess. Both were [traced later](extra-time-traced.md).
 
 ## The fault workloads on the final programs
 

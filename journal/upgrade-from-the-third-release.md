@@ -48,7 +48,8 @@ Two fallbacks were to go too, and stay, because P73 promises that an upgrade of 
 | asking in the ordinary way when a peer knows no stripes (`rpc/stripes.go`) | All 13 rounds aborted, from the first new worker of position 2 until the old ones were back. No order helps, since pieces cross between positions in both directions. |
 | accepting a replica that has no `/probe` (`node/links.go`) | The new worker was still not ready after 20 s, so the script would have stopped at the first node. |
 
-Each is one case of a `switch`, and can go once no upgrade begins at 6c501405.
+Each is one case of a `switch`, and can go once no upgrade begins at 6c501405. Both went after the fourth release, through which an upgrade from the third must now pass.
+A search for more to delete found little: `deadcode` reported nothing in `internal/server`, and an analysis of uses found one method that only tests called.
 
 One deletion was wrong. `export` ignored a failure to log itself, for the sake of an old running desk. Returning that error withheld the transcript after the lifetimes of disappearing messages had begun. It is now a notice.
 
