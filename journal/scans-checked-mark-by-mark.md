@@ -19,7 +19,7 @@ A wrong guess is nearly harmless in the third, so its check can be strict.
 1. A *mark* is a connected set of pixels that differ from the paper's median colour by 10 levels more than its grain.
 2. Black and white gets a pixel wrong if it turns a colour, or the inside of a grey area, black. It also does if it turns a pixel white that is darker than is usual on this page at that distance from ink. So blur and JPEG's ringing need no settings.
 3. A mark with 8 wrong pixels keeps its colours, and so does a speck beside it, which may be a decimal point. If the print is coarse or faded, every mark keeps its shades.
-4. An area without strong edges gets its mean colour, and whatever is darker than 30% is black. That erases faint print under a marker. [A dark ground](bugs/bug-937-print-under-a-coloured-marker.md) loses all its dark print, and [yellow specks](bugs/bug-938-tracking-dots-in-a-jpeg.md) are removed first of all.
+4. An area without strong edges gets its mean colour, and whatever is darker than 30% is black. That erases faint print under a marker. [A dark ground](bugs/bug-937-print-under-a-coloured-marker.md) loses all its dark print, and [faint letters and yellow specks](faint-detail-in-scans.md) are removed first of all.
 5. If that would flatten the shades of 0.5% of the picture, or if it has a photograph, it goes as the large JPEG, with its dark markers blackened.
 6. If a typical letter would have under 6.4 pixels, the page gets enough for 7.5. If no form within 256 KiB gives it 5.7, or all that the picture has, the picture is refused.
 

@@ -1,6 +1,6 @@
 # Bug 937: a name under a navy, red or grey marker was legible in a scan
 
-**Fixed.** Lighter covers are open under [bug 940](bug-940-print-under-correction-tape.md).
+**Fixed.** Lighter covers are [bug 940](bug-940-print-under-correction-tape.md).
 
 **Found by** an independent tester, a model, before the change that caused it was released.
 

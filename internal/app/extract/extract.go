@@ -78,7 +78,8 @@ type Result struct {
 	Scale string   // of the file that suits a picture best, which is sent unless the source chooses another
 	Notes []string // sentences for the source about what was left out or changed
 
-	// Refusal is set if a picture's print is legible in none of the files. Then one is sent only if the source chooses it.
+	// Refusal is set if a picture's print is legible in none of the files, or if it has faint writing that may or may
+	// not be meant to be read. Then a file is sent only if the source chooses it.
 	Refusal string
 }
 

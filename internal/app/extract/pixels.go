@@ -6,6 +6,7 @@ import (
 	"image"
 	"image/color"
 	"iter"
+	"math"
 	"slices"
 
 	"golang.org/x/image/draw"
@@ -56,6 +57,12 @@ func count(region []int, set []bool) (n int) {
 	return n
 }
 
+func include(set []bool, region []int) {
+	for _, i := range region {
+		set[i] = true
+	}
+}
+
 func meanOf(region []int, pixels []color.RGBA) color.RGBA {
 	var r, g, b int
 	for _, i := range region {
@@ -101,19 +108,6 @@ type grid struct{ width, height int }
 // beside returns a pixel's neighbour, or the nearest pixel to it that is in the picture.
 func (g grid) beside(i, dx, dy int) int {
 	return min(max(i/g.width+dy, 0), g.height-1)*g.width + min(max(i%g.width+dx, 0), g.width-1)
-}
-
-// square yields the pixels around one.
-func (g grid) square(centre, reach int) iter.Seq[int] {
-	return func(yield func(int) bool) {
-		for dy := -reach; dy <= reach; dy++ {
-			for dx := -reach; dx <= reach; dx++ {
-				if !yield(g.beside(centre, dx, dy)) {
-					return
-				}
-			}
-		}
-	}
 }
 
 // spread gives each pixel the greatest level in a square around it (a dilation).
@@ -172,6 +166,25 @@ func (g grid) distanceTo(set []bool, limit uint8) []uint8 {
 	return each(nearness, func(n uint8) uint8 { return limit - n })
 }
 
+func (g grid) where(is func(i int) bool) []bool {
+	set := make([]bool, g.width*g.height)
+	for i := range set {
+		set[i] = is(i)
+	}
+	return set
+}
+
+// around adds to a set the pixels that are within reach of it.
+func (g grid) around(set []bool, reach int) []bool {
+	levels := make([]uint8, len(set))
+	for i, in := range set {
+		if in {
+			levels[i] = 1
+		}
+	}
+	return each(g.spread(levels, reach), func(level uint8) bool { return level > 0 })
+}
+
 // regions yields the connected components of a set. It reuses the slice.
 func (g grid) regions(set []bool) iter.Seq[[]int] {
 	return func(yield func([]int) bool) {
@@ -206,6 +219,33 @@ func (g grid) bounds(region []int) (box image.Rectangle) {
 		box = box.Union(image.Rect(i%g.width, i/g.width, i%g.width+1, i/g.width+1))
 	}
 	return box
+}
+
+func (g grid) lengthOf(region []int) int {
+	box := g.bounds(region)
+	return max(box.Dx(), box.Dy())
+}
+
+// surroundings lists the pixels of a region's bounding box, and those within reach of it.
+func (g grid) surroundings(region []int, reach int) (pixels []int) {
+	box := g.bounds(region).Inset(-reach).Intersect(image.Rect(0, 0, g.width, g.height))
+	for i := range box.Dx() * box.Dy() {
+		pixels = append(pixels, (box.Min.Y+i/box.Dx())*g.width+box.Min.X+i%box.Dx())
+	}
+	return pixels
+}
+
+// breadthOf measures a region across its own direction (the minor axis), so a straight line has little at any angle.
+func (g grid) breadthOf(region []int) float64 {
+	var x, y, xx, yy, xy float64
+	n := float64(len(region))
+	for _, i := range region {
+		px, py := float64(i%g.width), float64(i/g.width)
+		x, y = x+px/n, y+py/n
+		xx, yy, xy = xx+px*px/n, yy+py*py/n, xy+px*py/n
+	}
+	xx, yy, xy = xx-x*x, yy-y*y, xy-x*y
+	return math.Sqrt(max(0, 6*(xx+yy-math.Hypot(xx-yy, 2*xy))))
 }
 
 // paperOf estimates how bright the paper is under each pixel, since a photographed page is lit unevenly.

@@ -47,6 +47,9 @@ type scan struct {
 	edges     int // where ink meets paper, and the picture has a strong edge
 	weakEdges int // where it has none, as in a photograph
 
+	hasFaintLetters bool
+	lostFaintPrint  bool // print was removed that a person may have noticed
+
 	markers    []marker
 	darkShades int // the most pixels that one of those has in broad shades
 }
@@ -54,7 +57,7 @@ type scan struct {
 // newScan takes the size of a typical letter in the picture, in pixels.
 func newScan(picture *image.RGBA, letter float64) *scan {
 	s := &scan{grid: grid{picture.Rect.Dx(), picture.Rect.Dy()}, lit: pixelsOf(picture, 1)}
-	s.removeTrackingDots(letter)
+	s.removeFaintDetail(letter)
 	levels := each(s.lit, luma)
 	s.ink = make([]bool, len(levels))
 	hue := medianOf(s.lit)
@@ -129,10 +132,10 @@ func (s *scan) isFaded() bool {
 	return levels.quantile(0.1) > 100
 }
 
-// grain measures the noise of the paper, in small squares of which a quarter at least are taken to be blank.
-func (s *scan) grain() uint8 {
+// grainOf measures the noise of the paper, in small squares of which a quarter at least are taken to be blank.
+func (s *scan) grainOf(stains []uint8) uint8 {
 	var squares histogram
-	for i, darkest := range s.spread(s.stain, 3) {
+	for i, darkest := range s.spread(stains, 3) {
 		if !isBoxed(s.lit[i]) {
 			squares[darkest]++
 		}
@@ -140,28 +143,26 @@ func (s *scan) grain() uint8 {
 	return min(squares.quantile(0.25), strongEdge-visible)
 }
 
+// standOut finds the pixels with more stain than blur and compression explain at their distance from ink.
+// At reach or further, they explain none.
+func (g grid) standOut(stains, toInk []uint8, reach, blank uint8) []bool {
+	halos := make([]histogram, reach+1)
+	for i, stain := range stains {
+		halos[toInk[i]][stain]++
+	}
+	usual := each(halos, func(h histogram) uint8 { return uint8(min(2*int(h.quantile(0.75)), strongEdge)) })
+	usual[reach] = 0
+	return g.where(func(i int) bool { return toInk[i] > 1 && stains[i] > blank+usual[toInk[i]] })
+}
+
 // misshown marks the pixels that black and white gets wrong: a colour or a shade that becomes black, and a
 // stain that becomes white although it is darker than is usual at its distance from ink.
 func (s *scan) misshown(toInk []uint8, blank uint8) []bool {
 	toPaper := s.distanceTo(each(s.ink, func(ink bool) bool { return !ink }), edgeReach+1)
-	var halos [haloReach + 1]histogram
-	for i, stain := range s.stain {
-		halos[toInk[i]][stain]++
-	}
-	var usual [haloReach + 1]int
-	for d := range usual {
-		usual[d] = int(blank)
-		if d < haloReach {
-			usual[d] += min(2*int(halos[d].quantile(0.75)), strongEdge)
-		}
-	}
-
-	wrong := make([]bool, len(s.ink))
+	wrong := s.standOut(s.stain, toInk, haloReach, blank)
 	for i, c := range s.lit {
 		if s.ink[i] {
 			wrong[i] = brightness(c) >= blackBelow && (toPaper[i] > edgeReach || s.flat[i] || s.hasColour(c))
-		} else {
-			wrong[i] = toInk[i] > 1 && int(s.stain[i]) > usual[toInk[i]]
 		}
 	}
 	return wrong
@@ -177,16 +178,11 @@ func (s *scan) hasColour(c color.RGBA) bool {
 // with it, and so does a clear speck beside ink, because either may be a decimal point.
 func (s *scan) needColours(marked []bool, blank uint8, frail bool) []bool {
 	coloured := make([]bool, len(marked))
-	keep := func(mark []int) {
-		for _, i := range mark {
-			coloured[i] = true
-		}
-	}
 	toInk := s.distanceTo(s.ink, haloReach)
 	wrong := s.misshown(toInk, blank)
 	for mark := range s.regions(marked) {
 		if count(mark, wrong) >= speck || (frail && count(mark, s.ink) > 0) {
-			keep(mark)
+			include(coloured, mark)
 		}
 	}
 
@@ -196,7 +192,7 @@ func (s *scan) needColours(marked []bool, blank uint8, frail bool) []bool {
 			return toColour[i] < speck || (toInk[i] < haloReach && s.stain[i] >= strongEdge)
 		}
 		if count(mark, s.ink) == 0 && slices.ContainsFunc(mark, isPoint) {
-			keep(mark)
+			include(coloured, mark)
 		}
 	}
 	return coloured
@@ -212,7 +208,7 @@ func (s *scan) page(frail bool) *image.Paletted {
 	if chroma(s.paper) > tint/2 {
 		page.Palette[0] = s.paper
 	}
-	blank := s.grain() + visible
+	blank := s.grainOf(s.stain) + visible
 	marked := make([]bool, len(s.ink))
 	for i, ink := range s.ink {
 		marked[i] = ink || s.stain[i] > blank

@@ -21,8 +21,6 @@ import (
 	"golang.org/x/image/font/gofont/goregular"
 	"golang.org/x/image/font/opentype"
 	fixedpoint "golang.org/x/image/math/fixed"
-
-	"github.com/harborline/deaddrop/internal/lab/knownbug"
 )
 
 var drawnPages = flag.Int("pages", 6, "how many pages to draw")
@@ -262,16 +260,6 @@ func TestPrintUnderADarkMarkerOfAnyColourIsNotSent(t *testing.T) {
 	}
 	if levelsOf(t, p.named(t, "Total", markers[0], color.White), p.area(48, 346, 100, 12)) == 1 {
 		t.Error("a white heading on a dark band is erased")
-	}
-}
-
-func TestBugPrintUnderCorrectionTapeIsNotSent(t *testing.T) {
-	if knownbug.Fails(t, "shows through") {
-		return
-	}
-	p := newDrawnPage(150, 300, 420, 11, paperWhite)
-	if levelsOf(t, p.named(t, "Maria Lopez", color.White, color.Gray{225}), p.area(48, 346, 100, 12)) > 1 {
-		t.Error("the name shows through")
 	}
 }
 

@@ -15,10 +15,10 @@ const markerBelow = 126
 func tone(c color.RGBA) int { return (int(luma(c)) + int(brightness(c))) / 2 }
 
 // withoutPrint gives each thin, dark stroke the colour of its ground (a closing).
-func (g grid) withoutPrint(pixels []color.RGBA) []color.RGBA {
+func (g grid) withoutPrint(pixels []color.RGBA, reach int) []color.RGBA {
 	var closed [3][]uint8
 	for channel := range closed {
-		closed[channel] = g.spread(each(g.spread(channelOf(pixels, channel), edgeReach), invert), edgeReach)
+		closed[channel] = g.spread(each(g.spread(channelOf(pixels, channel), reach), invert), reach)
 	}
 	grounds := make([]color.RGBA, len(pixels))
 	for i, c := range pixels {
@@ -29,8 +29,8 @@ func (g grid) withoutPrint(pixels []color.RGBA) []color.RGBA {
 
 // findMarkers takes each dark area for a marker, unless it has broad shades, as a photograph does.
 func (s *scan) findMarkers(unlit []color.RGBA) {
-	grounds := s.withoutPrint(s.lit)
-	unlit = s.withoutPrint(unlit)
+	grounds := s.withoutPrint(s.lit, edgeReach)
+	unlit = s.withoutPrint(unlit, edgeReach)
 	isDark := func(c color.RGBA) bool { return 255*tone(c) < markerBelow*tone(s.paper) }
 	for area := range s.regions(each(grounds, isDark)) {
 		area = slices.DeleteFunc(area, func(i int) bool { return isBoxed(grounds[i]) })

@@ -28,9 +28,10 @@ const (
 )
 
 const (
-	pageNote  = "The picture seems to be a page of text, which may be illegible at the small and medium sizes. As a page it is sharper, and only marks that need their colours keep them. Check the preview."
-	textNote  = "The picture seems to show text, which may be illegible below the large size. A sharp scan without photographs can go as a page, which is much faster."
-	illegible = "the picture's print would be illegible at every size that can be sent; crop it and send it in parts, or choose a size yourself"
+	pageNote   = "The picture seems to be a page of text, which may be illegible at the small and medium sizes. As a page it is sharper, and only marks that need their colours keep them. Check the preview."
+	textNote   = "The picture seems to show text, which may be illegible below the large size. A sharp scan without photographs can go as a page, which is much faster."
+	illegible  = "the picture's print would be illegible at every size that can be sent; crop it and send it in parts, or choose a size yourself"
+	faintPrint = "the picture has very faint writing, which may be pencil, or may show through tape, a marker or the sheet; black it out, or choose a size yourself: page leaves it out, and large sends it"
 )
 
 // suit adds the files of a picture, and chooses one.
@@ -69,6 +70,9 @@ func suit(result Result, picture *image.RGBA, turn orientation, grey bool) (Resu
 			result.Files = append(result.Files, page)
 			result.Scale = PageScale
 			result.Notes = append(result.Notes, pageNote)
+			if s.lostFaintPrint {
+				result.Refusal = faintPrint
+			}
 			return result, nil
 		}
 	}
@@ -76,6 +80,9 @@ func suit(result Result, picture *image.RGBA, turn orientation, grey bool) (Resu
 	if large := result.Files[2]; isLegible(large) || !s.isMostlyPrint() {
 		result.Scale = large.Scale
 		result.Notes = append(result.Notes, textNote)
+		if s.hasFaintLetters && !s.hasPhotograph() && !s.hasDarkPhotograph() && !s.isDark() { // a JPEG would keep them
+			result.Refusal = faintPrint
+		}
 	} else {
 		result.Refusal = illegible
 	}
