@@ -14,7 +14,7 @@ A gateway sends its parcels of outcomes from many goroutines. Before each batch 
 Go gives such a place straight to the next waiter, and queues that goroutine behind the one that freed it. That one then sends its batch, and the other senders wait for a turn whose holder is not running.
 So 100,000 outcomes left at the speed of one core. We found this by reading the code, and took no trace of the scheduler. The nodes' timer slack of 1 ms probably keeps idle threads from taking the holder sooner.
 
-[The change](trials/pace-without-turns.patch) lets a sender that finds room go without a turn. It has three lines of code.
+[The change](trials/pace-without-turns.patch) lets a sender that finds room go without a turn. It has three lines of code, and is merged for all but [slow links](slow-hosts.md).
 
 ```
 deaddrop-lab bench --clients 500000 --noise 300000 --period 20s --rounds 2 --json

@@ -163,7 +163,13 @@ func (p *pace) giveWay(pr priority) {
 // take waits until n responses may be sent. It reports false if ctx ends first.
 // unsent returns the bytes that have been written, and have not left the machine.
 func (p *pace) take(ctx context.Context, pr priority, n int, unsent func() int) bool {
+	// A turn passes to a goroutine that is not running yet, so taking one for each batch would keep all senders
+	// on one core. That is enough only for a slow link, whose short queue has no room for several batches at once.
 	began := time.Now()
+	if p.batch() == batchSize && p.reserve(pr, n, unsent, began, false) == 0 {
+		return true
+	}
+
 	p.turns[pr] <- struct{}{}
 	defer func() { <-p.turns[pr] }()
 
