@@ -37,10 +37,11 @@ It asks the first worker in [the piece's order](../docs/design.md#the-roster), a
 
 - The call fails.
 - The caller's **failure detector** suspects the worker (`rpc/detector.go`). For a worker of its own position, it takes [the replicas' word](../docs/design.md#the-roster). It pings any other peer while a request waits, and suspects it after 0.3 to 1.3 s.
-- Two thirds of the caller's pieces have arrived, and this one is still missing after the **hedge delay**. That starts at 0.3 s, and grows with the time that a shard takes to transfer. A piece that is arriving, and will be complete before a backup's could be, gets no backup (`rpc/backup.go`).
+- Two thirds of the caller's pieces have arrived, and this one is still missing after the **hedge delay**. That is at least 0.3 s, and at least the time that a backup worker would need for the piece.
 
-Hedging must not feed an overload, so a caller asks for backups of at most half of a position's workers at once (`rpc/budget.go`). Backups of workers that are only late may fetch a tenth of the position's bytes, or one shard. A call that has failed is always replaced.
+Hedging must not feed an overload, so a caller asks for backups of at most half of a position's workers at once (`rpc/budget.go`). Backups that rest on a guess may fetch a tenth of the position's bytes, or one shard.
+A guess is that a piece is late, or that a worker of the caller's own position is silent although the replicas do not say so. A call that has failed is always replaced.
 A gateway's backups repeat whole transfers, so those that do not help may cost only about a tenth of the bytes that were answered in time (`rpc/repeats.go`). A shard whose first log has confirmed nothing for an eighth of a period is exempt, unless the gateway's link is congested.
 One controller in each gateway asks for a share of the clients (`gateway/overload`), and the replicas take the median. It goes by the gateway's cores, its link, and the latency of the last round. Before anybody is shed, gateways whose Answers take a fifth of their links call off the hedged claims.
 A gateway whose link is full reports congestion, slows down handshakes, and ignores datagrams that ask for keys while its queue is long (`gateway/link.go`). While most gateways report it, the replicas wait longer for a reply table's second copy.
-A backup worker also monitors the worker that it would replace, and takes over without being asked, so failures in several positions cost one timeout (`worker/standby.go`).
+A backup worker does nothing until it is asked. It used to take over by itself, which [fed a collapse](slow-hosts.md).

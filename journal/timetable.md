@@ -132,10 +132,10 @@ These cases changed with the design:
 
 ## The refinements of our client
 
-While you expect two copies of the outcome, the first claim's window and each later gap are at least 3 S − 2 s. In such a longer window, claim after the fraction [place](../docs/protocol.md#claim)/65,536 of it. If S is over 2 s, send the first claim, and no other, earlier by S − 2 s or E/2, whichever is less.
+While you expect two copies of the outcome, the first claim's window and each later gap are at least 3 S − 2 s. In such a longer window, claim after the fraction [place](../docs/protocol.md#claim)/65,536 of it. If S is over 2.5 s, the links are [packed](slow-hosts.md). The first window then begins S/2 after E, and lasts 7/5 S, or S over TLS, whose later gaps are also 3 S − 2 s.
 If E is 0, hedge in the max(P/20, 4 S) before D, and claim in the W after D + P/5 + S.
 
-Over TLS, send the same requests except for the hedged claim, and repeat none within a period while the connection owes a response. If E + S is over 4.5 s, or S is over 1 s, also claim in the E/8 before D + E/4, to find out whether the gateway is alive. Skip that claim in an overload, and for two periods after congestion.
+Over TLS, send the same requests except for the hedged claim, and repeat none within a period while the connection owes a response. If E + S is over 4.5 s, or S is over 1 s, also claim in the E/8 before D + E/4, to find out whether the gateway is alive. Skip that claim on a packed link, in an overload, and for two periods after congestion.
 
 Keep at most two connections. Dial the second if the first owes a response for about a second more than S, if its gateway keeps putting you off, or if a round has one unproved denial, or no outcome after two or three periods.
 Use both until the reason is gone, because a silent gateway may be only busy. Back off between dials, with jitter. Give the first dial the greatest of 2 s, P/10 and 5 S, and double that after each timeout. Avoid a silent connection's zone for four dials.
