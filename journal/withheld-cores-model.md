@@ -5,7 +5,7 @@ on one host, with a script that changed the test bed's control groups and token 
 Nothing in the repository could show that.
 
 **The choice.** The script's model is now [a table of the workload](../workloads/README.md#machines), and `workloads/scale/thirty.toml` has its numbers. Each machine is a Markov chain with two states, which
-`workload.Withholding` steps once a second.
+`workload.Withholding` steps once a second. The simulator uses the same chain.
 
 | question | choice | what was rejected, by reasoning |
 |---|---|---|
@@ -41,3 +41,21 @@ With seed 11, workers and replicas began 80 and 125 dials a round for a first us
 The same model could not start with a `power_loss` ([bug 1010](bugs/bug-1010-power-loss-in-a-large-model-ran-out-of-files.md)). It has now run once, with no withholding, and that run is void too.
 A machine of position 2, and a round later one of position 1, lost power 0.2 s after a deadline. Those rounds committed in 5.7 and 9.8 s.
 In the second, 99.9% of the datagram clients had their replies in 22 s, **but the TLS clients took 89 s.** The slowest one claimed twice on its connection to the dead gateway, at 20 and 70 s, before it dialled another.
+
+## The simulator
+
+`TestBrieflySlowMachinesCauseNoStormOfClaims` has 18 machines a position, and 1,440 clients that stand for 3,000,000. It takes 13 to 37 s on one core. An earlier form with thirty machines took 73 s.
+It demands a commit within 12 s, 90% of the clients, and at most 1.6 claims a client in each round. It only logs the stand-ins. A calm round commits in about 3 s.
+
+| servers and clients | runs | fail | the first slow round's commit, s | its claims a client | its stand-ins | clients in the second, % |
+|---|--:|--:|---|---|---|---|
+| 9dc7ef3f | 4 | 4 | 10.0, and 15.0 to 16.6 | 1.9 to 2.5 | 6 to 11 | 100, and 81 to 82 |
+| d2ca70bf | 20 | 0 | 6.6 to 7.3 | 0.85 to 1.02 | 0 to 2 | 100 |
+
+Its spells are deeper than the script's, 65 to 80% in place of 43 to 68%. With 50 to 65%, both versions committed within 5 s, in one run each. Its seed was the worst of four in an earlier form.
+
+**The first form was wrong.** Like the script, it gave the gateways no pace. But a simulated gateway counts only its 80 simulated clients, so it told them a spread of zero, and they all claimed at once.
+That form had about four claims a client and commits of 9 to 15 s, at 9dc7ef3f and at d2ca70bf alike, since the newer rules apply only where the spread is over 2.5 s. A pace of 84,000 datagrams a second now gives the spread of a real crowd.
+The wrong form still showed one thing: when a trial made claims wait for a third of a period, and changed nothing else, those commits took 4.4 to 5.6 s.
+
+**Its limits.** No round aborts in it. Its spread comes from the pace, so it does not test how a gateway measures that. It has no dials between servers, its ledger sends no packets, and a takeover that nobody asks for costs no processor time.
