@@ -140,3 +140,9 @@ These were written before any machine was borrowed. [The model of slow hosts](sl
 
 8. With no machine replaced by hand, do ten rounds of 10,000,000 clients now commit, with 99.9% in? How long do they take, and why is the last machine of each phase last?
 9. What does a lost zone cost 5,000,000 clients with 1% loss, now that TLS clients no longer check their links on full gateways?
+
+These were written once the first two runs had ended, while we still held their machines.
+
+10. The hosts differ from one borrowing to the next. Does 358ee502 carry 10,000,000 clients on these machines too?
+11. Five or six workers of positions 2 and 3 were slow in every probe, and each position has two spares. Are rounds quicker with six?
+12. Does the target's crowd still collapse?
