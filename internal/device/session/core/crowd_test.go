@@ -229,7 +229,7 @@ func (w *crowd) commit(number uint64) {
 	var first, further []route
 	seen := map[*member]bool{}
 	for _, to := range r.order {
-		if seen[to.member] {
+		if seen[to.member] && w.capacity > 0 { // otherwise all leave at once
 			further = append(further, to)
 		} else {
 			first = append(first, to)
