@@ -182,3 +182,53 @@ So the excuse hid 3 of 12 late clients, but no whole fault. With the new test, t
 | `messenger.TestARestrictedConversationDoesNotExistForOthers`, and the tests of reconnections | A request is now hidden from colleagues while its tip arrives, so the first ends its tips beforehand. The others are stricter. |
 
 We read the other changes to existing tests up to 8c6073fa, and found no weaker assertion.
+
+## From 9dc7ef3f to 4f2e3327
+
+An independent tester, a model, read every change to an existing test, and planted faults in a copy of the source. Each planted fault was run once.
+
+### The model of a crowd
+
+Its `commit` now sends each client's first copy before any further one, as a gateway does.
+
+**The change broke another test.** `core.TestAClientLeavesAGatewayThatKeepsPuttingItOff/entered/by_datagram` failed in 100 runs of 100, with the old client too: a client lost five rounds, where four are allowed.
+That test has no bottleneck, so the new order only changed its random draws. The model now reorders only where there is a bottleneck, which gives every other test its old draws back.
+That limit depends on the seed. Of 100 other seeds, two exceeded it with either client and either model, and the worst client lost nine rounds. We did not find out why.
+
+**It made `TestClaimsAddLittleToASlowRoundOnAFullMachine` easier, and the new client needs that.** These are the times by which 99.9% had their replies, in its second and third cases.
+
+| client | old model | new model |
+|---|---|---|
+| old | 14.1 s, 12.4 s | 13.4 s, 12.4 s |
+| new | **20.7 s, 13.1 s** | 14.1 s, 12.5 s |
+| the limit | 15.2 s, 12.7 s | the same |
+
+We accept it. Hedged claims now come among the uploads, so the old model would mix the two copies, which no gateway does. In the new model, the new client is still a little slower than the old one in these cases.
+We planted five faults in the old client: no `crowdWindow`, one that is S shorter, hedged claims after the deadline, claims in a random order, and no doubling of the gaps. Each failed the same tests in both models.
+
+### The other changed tests
+
+| test | verdict |
+|---|---|
+| `rpc.TestNoBackupIsAskedThatCannotWin` | Its mechanism was deleted on purpose. **Its successor allows more, because the product does:** an answer that has not begun gets its backup after `Cost.Time`, where it was 0.3 s. It demands exact times, and failed without that delay. |
+| `rpc.TestCostlyBackupsStayWithinTheBudgetInBytes` | Two limits grew, from 1 to 4 s and from 6.3 to 9 s, by that same delay. The counts of backups are unchanged. It failed without the overdraft, and when a node's own pings never counted. |
+| `rpc.TestAnEarlierReleaseIsAskedWithoutStripes` | The fallback was deleted on purpose. `TestAMissingStripedAnswerIsReportedAsMissing` failed when a missing answer became an empty one. It also passes with the fallback. |
+| `site.TestLongASourceLooksLikeAReader` | We read it, and did not run it. Its comparisons and planted leaks are unchanged, and it stops if the replaced expression moves. It cannot see a phase that depends on a vault, and could not before. |
+| `extract.TestBugPrintUnderCorrectionTapeIsNotSent` | It became an ordinary test with generated pages. That excuses a page that is not sent at `PageScale`. We planted nothing. |
+| `workload.TestMachinesGetProxiesOnlyIfTheyNeedThem` | It follows the test bed: only the power loss of less than a machine still needs proxies. |
+| The tests of `boardstore`, of a worker's arrivals, of the site's bundle and of the vault's locators, the count of handshakes, and the observer's fixture | They are as strict or stricter. We only read them. |
+
+### The new tests
+
+| what we took out | what failed |
+|---|---|
+| The whole change to the client | Three of the four tests in `packed_test.go`. The fourth bounds a cost. |
+| In turn: the packed hedge, the omitted check, the later first claim, the window over TLS, and the shorter timeout | At least one of those four each time |
+| The shrinking room; the end of a fetch before the pace | `TestOutcomesKeepASlowLinksQueueShort`; `TestAnOutcomeThatWaitsAtThePaceIsCalledPending` |
+| Stable backup workers | `TestAWorkerKeepsItsBackupWhileThatWorks` |
+| The difference between a confirmed silence and another, either way | `TestOnlyAConfirmedSilenceMovesMuchWork` |
+| The cancelling of a prefetch | `TestAPrefetchIsWaitedForWhileItArrives` |
+| The budget for lookups | **Nothing** in package `relay` |
+| `2*h.Cost.Time` in `HedgeGroup`; the new rule in `linkIsNeeded` | **Nothing** among the related tests of their packages |
+
+The existing tests also missed three regressions. A cut between two machines could abort a round at a large capacity, lookups waited in turn behind a hung disk, and a standing queue of 200 datagrams slowed the outcomes.
