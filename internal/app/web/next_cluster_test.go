@@ -59,11 +59,18 @@ func TestBrowserSaysWhatMovesATipOrAReplyNext(t *testing.T) {
 	nt.Must(desk.Send(toSource, "Go on."))
 	b.receives("Go on.")
 
+	// A page that has yet to learn that the line is taken would offer to post the reply, in a dialog that covers the rest.
+	b.await(`import("./model.js").then(({ current }) => (window.current = current, ""))`)
+	b.until("current().offline.canPost")
 	must(t, source.Resume(holder))
+	b.until("!current().offline.canPost")
 	b.fill("#composer textarea", "a reply")
 	b.sees("#pace", "gives the conversation a line")
 	b.screen("first-reply")
 	b.say("a reply")
+	if b.holds("document.querySelector('#post').open") {
+		t.Fatal("the page offers a post for which there is no line")
+	}
 	b.sees("#notice", "Every line is taken, so nothing can be posted here")
 
 	must(t, source.Park(holder))
