@@ -37,7 +37,7 @@ It asks the first worker in [the piece's order](../docs/design.md#the-roster), a
 
 - The call fails.
 - The caller's **failure detector** suspects the worker (`rpc/detector.go`). For a worker of its own position, it takes [the replicas' word](../docs/design.md#the-roster). It pings any other peer while a request waits, and suspects it after 0.3 to 1.3 s.
-- Two thirds of the caller's pieces have arrived, and this one is still missing after the **hedge delay**. That is at least 0.3 s, and at least the time that a backup worker would need for the piece.
+- Two thirds of the caller's pieces have arrived, and this one is still missing after the **hedge delay**. That is 0.3 to 0.5 s, and the time that a shard takes to transfer.
 
 Hedging must not feed an overload, so a caller asks for backups of at most half of a position's workers at once (`rpc/budget.go`). Backups that rest on a guess may fetch a tenth of the position's bytes, or one shard.
 A guess is that a piece is late, or that a worker of the caller's own position is silent although the replicas do not say so. A call that has failed is always replaced.

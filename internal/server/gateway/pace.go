@@ -90,6 +90,7 @@ type pace struct {
 	due     time.Time     // when the rate allows the next batch
 	look    time.Duration // see minLook
 	room    int           // see minUnsent
+	stood   bool          // the last batch left only because its wait had ended
 	lowest  int           // the shortest queue of the present wait
 	movedAt time.Time     // when the queue was last found short, or shorter than that
 	drops   uint64
@@ -223,8 +224,6 @@ func (p *pace) queueIsLong(unsent int, now, began time.Time, waited bool) bool {
 	// Each look costs as much as several responses, so a wait should last until much of the queue has left, but not all.
 	switch {
 	case !waited:
-	case unsent > 2*maxUnsent: // it is a flood's answers, to which a smaller room would give more of the link
-		p.look, p.room = min(2*p.look, maxLook), maxUnsent
 	case unsent > p.room && p.look < maxLook:
 		p.look = min(2*p.look, maxLook)
 	case unsent > p.room:
@@ -242,13 +241,20 @@ func (p *pace) queueIsLong(unsent int, now, began time.Time, waited bool) bool {
 		p.lowest = unsent
 		p.movedAt = now
 	}
-	return unsent > p.room && min(now.Sub(began), now.Sub(p.movedAt)) < maxUnsentWait
+	long := unsent > p.room && min(now.Sub(began), now.Sub(p.movedAt)) < maxUnsentWait
+	if !long {
+		p.stood = unsent > p.room
+	}
+	return long
 }
 
-// batch is how many responses should be written together.
+// batch is how many responses should be written together. A small room must not lower the floor that maxUnsentWait gives.
 func (p *pace) batch() int {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	if p.stood {
+		return batchSize
+	}
 	return batchSize * p.room / maxUnsent
 }
 

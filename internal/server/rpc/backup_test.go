@@ -8,15 +8,15 @@ import (
 	"github.com/harborline/deaddrop/internal/lab/bubble"
 )
 
-func TestALateAnswerGetsABackupOnlyOnceItHasCostAsMuch(t *testing.T) {
-	cost := Cost{Bytes: 90 << 20, Time: 2 * time.Second}
+func TestALateAnswerGetsABackupOnlyAfterTheTimeOfATransfer(t *testing.T) {
+	cost := Cost{Bytes: 90 << 20, Time: 8 * time.Second}
 	for name, c := range map[string]struct {
 		first   peer
 		backups int
 		took    time.Duration
 	}{
 		"an answer that is a little late": {peer{after: time.Second}, 0, time.Second},
-		"one that is very late":           {peer{after: time.Hour}, 1, cost.Time},
+		"one that is very late":           {peer{after: time.Hour}, 1, MinHedgeDelay + cost.Time/4},
 		"a silent peer does not wait":     {peer{after: time.Hour, mute: true}, 1, suspectAfter},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -36,7 +36,7 @@ func TestALateAnswerGetsABackupOnlyOnceItHasCostAsMuch(t *testing.T) {
 
 func TestCostlyBackupsStayWithinTheBudgetInBytes(t *testing.T) {
 	costly := Cost{Bytes: 90 << 20, Time: 3 * time.Second}
-	allLate := slices.Repeat([]peer{{after: costly.Time + time.Second}}, 30)
+	allLate := slices.Repeat([]peer{{after: 2 * time.Second}}, 30)
 	stuck := slices.Repeat([]peer{{after: time.Hour}, {}, {}}, 3)
 	lostZone := slices.Repeat([]peer{{after: time.Hour, mute: true}, {}, {}}, 10)
 
@@ -46,9 +46,9 @@ func TestCostlyBackupsStayWithinTheBudgetInBytes(t *testing.T) {
 		backups int
 		most    time.Duration
 	}{
-		"all are late":               {allLate, costly, 3, costly.Time + time.Second},
+		"all are late":               {allLate, costly, 3, 2 * time.Second},
 		"small pieces cost little":   {stuck, Cost{Bytes: 100 << 10}, 3, MinHedgeDelay},
-		"a spent budget only delays": {stuck, costly, 3, 3 * costly.Time},
+		"a spent budget only delays": {stuck, costly, 3, MinHedgeDelay + costly.Time/4 + 2*costly.Time},
 		"silent peers are exempt":    {lostZone, costly, 10, suspectAfter + 2*minPingInterval},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -47,8 +47,8 @@ type Hedge struct {
 	After time.Duration
 	// MoreDelay, if set, is added to Delay each time that a wait begins.
 	MoreDelay func() time.Duration
-	// Cost, if set, counts against the client's budget in bytes. Delay is then at least its Time,
-	// so a backup for a late answer is paid for only once as much has been lost by waiting.
+	// Cost, if set, counts against the client's budget in bytes. A quarter of its Time, which is
+	// about one transfer of a shard, is added to Delay, since healthy workers differ by that much.
 	Cost Cost
 	// Repeats, if set, limits the backups that are asked because a node is late.
 	Repeats *RepeatBudget
@@ -107,7 +107,7 @@ func (c *Client) HedgeGroup(ctx context.Context, hedges []Hedge) ([][]Answer, er
 			if left <= max(1, len(hedges)/3) {
 				markLate()
 			} else if left == len(hedges)-1 {
-				time.AfterFunc(max(8*max(h.Delay, MinHedgeDelay), 2*h.Cost.Time), markLate)
+				time.AfterFunc(8*max(h.Delay, MinHedgeDelay)+h.Cost.Time, markLate)
 			}
 			return err
 		})
@@ -253,7 +253,11 @@ func (f *fanOutState) start(i int, state callState) {
 	call := f.Calls[i]
 	late := f.overdue > 0
 	unwatch := func() {}
-	if f.hedged() && !f.client.isSelf(call.To) {
+	switch {
+	case !f.hedged() || f.client.isSelf(call.To):
+	case state == probing: // the fault may be in this node's own link to it, which nobody else can vouch for
+		unwatch = f.client.detector.watchDirectly(f.lingering, call.To, f.suspicion)
+	default:
 		unwatch = f.client.detector.watch(f.lingering, call.To, f.suspicion)
 	}
 
@@ -354,7 +358,7 @@ func (f *fanOutState) affordBackup() bool {
 
 // hedgeDelay is Delay, plus an allowance for a first choice that has been slow to answer pings.
 func (f *fanOutState) hedgeDelay() time.Duration {
-	delay := max(f.Delay, MinHedgeDelay, f.Cost.Time) + f.client.detector.allowance(f.Calls[0].To)
+	delay := max(f.Delay, MinHedgeDelay) + f.Cost.Time/4 + f.client.detector.allowance(f.Calls[0].To)
 	if f.MoreDelay != nil {
 		delay += f.MoreDelay()
 	}

@@ -225,7 +225,7 @@ var errLost = errors.New("every copy of the reply table is lost")
 // rpc.ErrGone if none has it. That may be out of date, so the error is errLost only if each source then says that it has no copy.
 func (r *Relay) askUnlessLost(ctx context.Context, holders []rpc.Call, sources func() []rpc.Call) ([]byte, error) {
 	for {
-		found, err := r.client.First(ctx, rpc.Hedge{Calls: holders, Eager: true, Repeats: r.repeats, Final: rpc.ErrGone})
+		found, err := r.client.First(ctx, rpc.Hedge{Calls: holders, Eager: true, Final: rpc.ErrGone})
 		if !errors.Is(err, rpc.ErrGone) {
 			return found, err
 		}

@@ -43,7 +43,7 @@ type Relay struct {
 	accepted acceptedLengths
 	proofs   proofCache
 	lateness lateness
-	repeats  *rpc.RepeatBudget // for batches and lookups
+	repeats  *rpc.RepeatBudget // for batches
 	silences silences
 
 	heardWorker       atomic.Bool // see workers.go
