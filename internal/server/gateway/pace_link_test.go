@@ -208,9 +208,10 @@ func TestAnOutcomeThatWaitsAtThePaceIsCalledPending(t *testing.T) {
 		f.sleepUntil(2, commitTime)
 		var listening sync.WaitGroup
 		for c, claim := range claims {
-			time.AfterFunc(6*time.Second, claim)
 			listening.Go(func() {
-				if len(listen(c, 6200*time.Millisecond)) == 0 {
+				before := listen(c, 6*time.Second)
+				claim()
+				if len(before)+len(listen(c, 200*time.Millisecond)) == 0 {
 					f.Error("a claim met silence")
 				}
 			})
