@@ -76,7 +76,7 @@ translates them.
 | [large-shard-hedging](large-shard-hedging.md) | Fixed hedge delays made three workers peel one large shard. They now grow with the capacity. Two other causes of slow failovers remain |
 | [hedge-budget](hedge-budget.md) | Ask backups for at most half of a position at once. Ten silent neighbours cost 3 s, not 16 |
 | [failure-detector](failure-detector.md) | Ping a peer while a hedged request waits, and probe a backup before using it. A silent machine is suspected after 0.6 to 0.9 s, not 1.5 |
-| [fast-failover](fast-failover.md) | Backups take over by themselves, on connections that are already at full speed, and a suspected leader is replaced at once. Three failed machines cost 1 to 2 s where they cost 3.5 to 4, in a small network |
+| [fast-failover](fast-failover.md) | Backups take over by themselves, on connections that are already at full speed, and a suspected leader is replaced at once. Three failed machines cost 1 to 2 s where they cost 3.5 to 4, in a small network. The takeover is [gone](slow-hosts.md) |
 | [congestion](congestion.md) | The clients' retries and handshakes made congestion permanent. A client that meets a long silence now stays slow for five rounds. That cured a model, but not the real machines |
 | [retry-budget](retry-budget.md) | One token bucket limits all of a client's retries, and a TLS client keeps a slow connection until it has another |
 | [lasting-overload](lasting-overload.md) | Starved gateways showed that a client could discard the key of its own outcome. Two ways to favour datagrams got no more uploads in |
@@ -160,6 +160,7 @@ translates them.
 | [watching-a-messenger](watching-a-messenger.md) | Copies of a store must look exactly alike on the wire; ten planted leaks were caught. A source uses 108 MB a month |
 | [scans-in-black-and-white](scans-in-black-and-white.md) | A page of text goes as a PNG of one bit a pixel, unless a threshold would bring out faint detail; JBIG is a third smaller, and no browser shows it |
 | [scans-checked-mark-by-mark](scans-checked-mark-by-mark.md) | A scan's black-and-white form is compared with the picture, and the marks that it gets wrong keep their colours |
+| [faint-detail-in-scans](faint-detail-in-scans.md) | Faint print and smeared tracking dots are erased from a scan, and a page that may lose writing by that is refused |
 | [files-as-text-and-pixels](files-as-text-and-pixels.md) | Send what a file shows. PDFium in WebAssembly beat a pure-Go reader, at 9.8 MB; a character that changes no pixel is hidden |
 | [tips](tips.md) | A first message on the boards: 33 rounds for 1,000 characters, under ML-KEM, and with no write at the desk that depends on it |
 | [vaults](vaults.md) | A source's messenger inside a reader: who stores it and when, row locators, and the size of the crowd |
@@ -230,6 +231,9 @@ translates them.
 | [sharing-a-peel](sharing-a-peel.md) | Idle workers do X25519 for a slow one. That gained 0.5 to 1.0 s on the scale model, and nothing that showed on real machines, so it is only a patch |
 | [stripes](stripes.md) | On some virtual machines one connection carries a third of the link, so the longest pieces use four |
 | [calls-by-endpoint](calls-by-endpoint.md) | On thirty machines most calls are pings, the probe and lookups, and not batches. The handshakes come from new pairs of workers |
+| [withheld-cores-model](withheld-cores-model.md) | The test bed and the simulator can make a tenth of the machines briefly slow, which is what the collapse needs |
+| [slow-hosts](slow-hosts.md) | A slow machine's link jams once TCP resends what is queued. Clients of full gateways now keep off it, and backups wait to be asked. Thirty machines then carried 10,000,000 clients, except on the busiest hosts |
+| [extra-time-traced](extra-time-traced.md) | A lock convoy in the pace cost 0.6 s with 500,000 clients. The probe and the order of outcomes are most of the extra processor time that we can name |
 | [version-5-runs](version-5-runs.md) | Thirty machines a position, floods and failed gateways, with version 5 of the client protocol |
 | [growth](growth.md) | Memory and disks stay level over 200 rounds. Only crashes left anything behind |
 | [gateway-results](gateway-results.md) | 2,000,000 mixed clients on one machine in 4.0 to 4.3 s and 19 GB. A datagram client costs 64 µs a round, where the goal was 30 |

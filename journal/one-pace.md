@@ -15,7 +15,7 @@ One pace serves four priorities in a strict order: Answers to uploads, first cop
 | How is a queue seen? | `SIOCOUTQ` of the UDP sockets. For TLS, `SO_MEMINFO` of every 32nd connection that was written to | `IP_RECVERR` reports a drop only after it has happened, and lets any ICMP message fill the socket's buffer. Netlink would need another address family in the units. Both only by reasoning |
 | Who sees the TLS sample? | Only batches for TLS | In the common sum, a client that kept its own packets in a fair queue might have made the link pass for congested |
 | How long may a queue hold a batch? | Until it has got no shorter for 100 ms | A fixed 100 ms overflowed any link below 640 packets a second |
-| Are second copies left out? | As before: if the others still fill the link a third of a period after the deadline. Denials that need a proof are always sent | The first trial's rule, below |
+| Are second copies left out? | As before: if the others still fill the link a third of a period after the deadline. Denials that need a proof are always sent. *Later:* the limit is now half a period less S/4 | The first trial's rule, below |
 | What is S, the spread of claims? | Four times the time of the datagram clients' first copies, if that is over 0.5 s. Before any round, a guess from the uploads so far | The three failures below |
 
 ## The roofline

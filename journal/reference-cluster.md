@@ -146,3 +146,43 @@ These were written once the first two runs had ended, while we still held their 
 10. The hosts differ from one borrowing to the next. Does 358ee502 carry 10,000,000 clients on these machines too?
 11. Five or six workers of positions 2 and 3 were slow in every probe, and each position has two spares. Are rounds quicker with six?
 12. Does the target's crowd still collapse?
+
+These were written once those had ended.
+
+13. Run 57's TLS clients were late after the lost zone. Do checks that are spread over twice S cure that, and does the network still hold with them?
+14. Every run of 10,000,000 clients since d2ca70bf has collapsed. Is that the hosts, or the pace's [senders that take no turn](extra-time-traced.md#the-convoy)?
+
+## The third answers
+
+**Thirty machines carried 10,000,000 clients for ten rounds, with nobody left out, where 358ee502 collapsed. No target for latency was met, and busier hosts still made some runs collapse.**
+
+All runs had one set of machines, with AVX-512 IFMA and three gateways on each machine of position 1. No machine was replaced, and each configuration ran once. They took COREHOURS core-hours, and [the outputs](../docs/data/reference-cluster.jsonl) have each run.
+The rows are in the order of time. **The hosts got busier from run 61 on,** so run 65 repeated run 56. A *lost zone* is ten machines of position 1, paused for 44 s just after the third deadline, with 5,000,000 clients, a fifth on TLS, and 1% loss.
+
+| run | code | load | latency, s, and the due clients that got in | violations | calls a round |
+|---|---|---|---|--:|--:|
+| 56 | d2ca70bf | 10,000,000 | 12.4, 14.0, 12.5, 11.3, 10.4, 13.5, 12.0, 11.2, 11.5, 11.1 | 0 | 143,235 |
+| 57 | the same | a lost zone | 7.9, 7.0, **26.6**, 13.1, 8.1 | 0 | 176,411 |
+| 58 | 358ee502, with clients that claim for longer | 10,000,000 | Three aborts, then 20.3 with 68% | 0 | 404,965 |
+| 59 | e7930d37 | the crowd, without table servers | 4.4, 10.9, 13.5, 17.5, 11.5, 9.3, with at least 99.83% | 0 | 215,478 |
+| 61 | the same | 10,000,000, with six spares | 14.3, two aborts, 31.3 with 44%, 16.4 with 39% | 0 | 339,028 |
+| 62 | with [spread checks](trials/spread-checks.patch) | 10,000,000 | The warm-up and round 1 aborted, and two rounds took 28 and 38%. We stopped it | not known | 455,111 |
+| 65 | d2ca70bf | 10,000,000 | 14.2, 14.3, 20.6, and 22.3 with 84% | 0 | 239,982 |
+| 67 | with spread checks | a lost zone | 8.3, 8.6, **35.6**, an abort, 22.7 with 81%. We stopped it | 1 | 266,414 |
+| 70 | FINAL | a lost zone | 10.7, 9.3, **33.9**, 20.4 with 99.4%, 19.0 with 99.8% | 0 | 276,358 |
+RUN71
+
+Rounds without a share had everybody in. The other numbers were given to runs that never started.
+In every run that we did not stop, each accepted onion had its outcome. Run 62 was stopped 27 s after a deadline, with 3,477,978 still waiting, so the judge's 10,955,897 violations say nothing about losses. Run 67's was a client that had only one gateway's word when we stopped it.
+
+- **Questions 8 and 10.** [Where the time goes](where-the-time-goes.md#thirty-machines-since-the-changes-for-slow-hosts) has run 56's phases. Its servers took 855 CPU-seconds a round, against run 58's 1,297. They still made 169 handshakes a round, all for a first use, since the rosters kept changing.
+- **Question 9.** After the lost zone of run 57, 99.9% of the datagram clients had their replies in 13.8 s, and of the TLS clients in 29.1 s. Those noticed late, and their handshakes then [waited](handshakes-last.md) behind the outcomes and the next intake.
+- **Question 11** has no answer. Fewer shards give each intake log more uploads, and machines of position 1 with 30 to 38% of their cores withheld jammed in the intake.
+- **Question 12.** The crowd no longer collapses, and misses its 12 s in two rounds of six.
+- **Question 13.** They did not cure it, and both runs with them had an abort. The hosts changed between runs, so that is weak evidence, but the simulator agrees. We left the checks out.
+
+### What to try next
+
+- **Take less from a machine of position 1 that is short of cores during the intake.** That began every collapse that we traced ([bug 1070](bugs/bug-1070-briefly-slow-machines-collapse-a-wide-network.md)).
+- **Let a TLS client's handshake through sooner after a lost zone,** if it is owed an outcome.
+- **Give the slowest peel less to do.** It costs 1.3 s at each of two positions.

@@ -7,9 +7,38 @@ The servers time nothing new, since at position 3 that could show who talks. Sam
 
 With under ten machines, the 90% mark is the last machine's, so the long tail lies between *half* and *last*.
 
+## Thirty machines, since the changes for slow hosts
+
+This is the slowest of [run 56](reference-cluster.md#the-third-answers)'s ten rounds, with all 10,000,000 clients in. The typical reply came at 11.97 s, the slowest 1% after 13.38 s, and 99.9% by 13.99 s.
+Cores are given as the percentages that were busy, withheld by the host, and idle. [The model's table](slow-hosts.md#where-the-time-went-before) is on the page of those changes.
+
+| phase | half, s | 90% | last | cores, until the 90% | disk busy, % | Mbit/s in, out | thousand packets/s in, out | the last machine's cores |
+|---|--:|--:|--:|---|--:|--:|--:|---|
+| p1 freezes, gathers | 0.2 | 0.2 | 0.5 | p1: 49, 4, 47 | 1 | 152, 161 | 3, 2 | 48, 34, 19 |
+| p1 shuffles | 0.6 | 0.7 | 0.7 | p1: 20, 4, 75 | 0 | 26, 394 | 1, 2 | |
+| p1 to p2 | 1.9 | 2.5 | 3.1 | p2: 65, 4, 30 | 0 | 600, 268 | 3, 2 | 93, 6, 1 |
+| p2 peels | 1.9 | 2.6 | 3.2 | p2: 17, 3, 80 | 0 | 190, 185 | 1, 1 | 96, 4, 1 |
+| p2 shuffles | 3.6 | 3.6 | 3.6 | p2: 14, 4, 82 | 0 | 108, 222 | 1, 1 | |
+| p2 to p3 | 4.7 | 5.4 | 6.0 | p3: 62, 6, 31 | 0 | 453, 191 | 2, 2 | 83, 13, 4 |
+| p3 peels | 4.9 | 5.5 | 6.2 | p3: 20, 6, 75 | 0 | 168, 94 | 1, 1 | 86, 12, 2 |
+| p3 shuffles, matches | 6.5 | 6.6 | 6.6 | p3: 19, 5, 75 | 0 | 321, 336 | 2, 2 | |
+| p3 shuffles back | 6.8 | 6.9 | 7.3 | p3: 27, 6, 67 | 0 | 124, 733 | 2, 3 | 75, 14, 11 |
+| p3 to p2 | 7.2 | 7.7 | 8.0 | p2: 28, 5, 68 | 0 | 786, 468 | 3, 3 | |
+| p2 shuffles back | 8.1 | 8.1 | 8.2 | p2: 14, 2, 84 | 0 | 113, 260 | 1, 1 | |
+| p2 to p1 | 8.5 | 9.0 | 9.2 | p1: 27, 7, 65 | 0 | 716, 367 | 3, 3 | 26, 5, 69 |
+| p1 shuffles back | 9.4 | 9.7 | 9.8 | p1: 45, 6, 49 | 7 | 582, 657 | 3, 3 | 47, 17, 36 |
+| p1 copies, commits | 10.6 | 10.6 | 10.6 | p1: 20, 4, 76 | 1 | 46, 79 | 3, 14 | |
+| to the clients | 12.0 | 12.8 | 16.1 | p1: 64, 7, 29 | 2 | 19, 181 | 17, 136 | |
+
+**The limit is [4.3 s](#six-machines-a-position),** so the ten rounds took 2.4 to 3.3 times as long. Three things stand between them and 8 s:
+
+1. **The slowest peel, twice.** The last machine ends 1.3 s after the median one, with its cores full while the others idle. Five or six workers of each position were slow in every probe, and a position has two spares.
+2. **The outcomes take 3.3 to 3.6 s after the commit,** against a limit of 1.5. A machine sends 136,000 packets a second, and over a quarter of its cores are idle.
+3. **The intake has little room.** A machine receives 50,000 packets a second and sends 31,000. The worst ones had 16 to 22% of their cores idle, so a host that withholds a third of them jams the link.
+
 ## Thirty machines a position
 
-One run had 10,000,000 clients, with stripes and [helpers](sharing-a-peel.md). **It collapsed in its first intake, and never got them all in.** This is its tenth round, which took 7,133,734 onions and needed no backup worker.
+This was before those changes. One run had 10,000,000 clients, with stripes and [helpers](sharing-a-peel.md). **It collapsed in its first intake, and never got them all in.** This is its tenth round, which took 7,133,734 onions and needed no backup worker.
 The typical reply came at 13.15 s, the slowest 1% after 14.39 s, and 99.9% by 14.60 s. Cores are given as the percentages that were busy, withheld by the host, and idle.
 
 | phase | half, s | 90% | last | cores, until the 90% | disk busy, % | Mbit/s in, out | thousand packets/s in, out | the last machine's cores |
@@ -173,7 +202,7 @@ We did not find why the gateways cost more. In one pair of profiles with 300,000
 
 | where | obstacle | the measurement that shows it |
 |---|---|---|
-| thirty machines | Position 1's intake | A tunnel with 150 peers took in at most about 58,000 packets a second while it sent 30,000 to 40,000. A calm intake peaks at 63,000 |
+| thirty machines, [before](#thirty-machines-since-the-changes-for-slow-hosts) | Position 1's intake | A tunnel with 150 peers took in at most about 58,000 packets a second while it sent 30,000 to 40,000. A calm intake peaks at 63,000 |
 | six or thirty | Peeling. With stripes it takes about twice as long as the transfer that it should hide behind, at two positions | Most inputs had arrived 0.5 s after they left, and the median peel ended 1.0 to 1.1 s after, with the cores full |
 | | Withheld cores. Such a sender's tunnel also loses packets | A machine with 55% withheld ended 0.8 s after the median. Nine rounds on six machines a position took 8.3 to 10.2 s with stripes, as their hosts' load changed |
 | | The tunnel's packets | 172,000 to 186,000 a second while the outcomes leave, which is 1.8 to 1.9 s, with over a third of the cores idle |

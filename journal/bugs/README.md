@@ -553,9 +553,9 @@ Several pages also say what the fix leaves. The manual lists the [open ones](../
 | 935 | [A scanned page in an office file left no mark](bug-935-scan-in-an-office-file.md) | fixed |
 | 936 | [In doubt, the office readers sent text that may be hidden](bug-936-doubt-sent-hidden-text.md) | fixed |
 | 937 | [A name under a navy, red or grey marker was legible in a scan](bug-937-print-under-a-coloured-marker.md) | fixed |
-| 938 | [A printer's tracking dots arrived from a JPEG or a cropped scan](bug-938-tracking-dots-in-a-jpeg.md) | **open in part** |
+| 938 | [A printer's tracking dots arrived from a JPEG or a cropped scan](bug-938-tracking-dots-in-a-jpeg.md) | fixed |
 | 939 | [A dark photograph in a scanned page was sent as a black rectangle](bug-939-dark-photograph-turns-black.md) | fixed |
-| 940 | [Print that shows through correction tape or a light marker is sent](bug-940-print-under-correction-tape.md) | **open** |
+| 940 | [Print that shows through correction tape or a light marker is sent](bug-940-print-under-correction-tape.md) | fixed for faint print |
 | 950 | [A restricted source that came back after a removal was shown to every journalist](bug-950-a-restriction-ends-with-its-conversation.md) | fixed |
 | 951 | [A journalist could hide or remove what was in a colleague's care](bug-951-an-assignment-is-bypassed.md) | fixed |
 | 952 | [The desk's page lifted a restriction, or gave a conversation away, unasked](bug-952-the-page-changes-who-has-a-conversation.md) | fixed |
@@ -571,3 +571,11 @@ Several pages also say what the fix leaves. The manual lists the [open ones](../
 | 973 | [A store that could not be read was called repaired, and had no backup](bug-973-an-unreadable-store-was-called-repaired.md) | fixed |
 | 974 | [A tip paid the price of an old edition, and arrived unpaid](bug-974-a-tip-paid-an-old-price.md) | fixed |
 | 975 | [A knock that was written under a clock a month slow never left](bug-975-a-knock-from-a-slow-clock-never-left.md) | fixed |
+| 1010 | [A power loss in a large scale model ran out of open files](bug-1010-power-loss-in-a-large-model-ran-out-of-files.md) | fixed |
+| 1020 | [The site's comparison of a reader and a source failed by chance](bug-1020-the-sites-comparison-failed-by-chance.md) | fixed |
+| 1021 | [A vault kept the ID of a removed conversation](bug-1021-a-vault-kept-a-removed-conversations-id.md) | fixed |
+| 1022 | [A restore loses a restriction that was set after the backup](bug-1022-a-restore-loses-a-later-restriction.md) | **open** |
+| 1050 | [A cut between two machines aborts a round](bug-1050-a-cut-between-two-machines-aborts-a-round.md) | fixed |
+| 1051 | [Lookups wait in turn behind a hung disk](bug-1051-lookups-wait-in-turn-behind-a-hung-disk.md) | fixed |
+| 1052 | [A standing queue slows the outcomes](bug-1052-a-standing-queue-slows-the-outcomes.md) | fixed |
+| 1070 | [A few briefly slow machines collapse a wide network](bug-1070-briefly-slow-machines-collapse-a-wide-network.md) | **open in part** |

@@ -1,0 +1,13 @@
+# Bug 1070: A few briefly slow machines collapse a wide network
+
+**Open in part.** Runs on thirty machines a position found it, and an independent tester, a model, reproduced it on one host.
+
+**How it showed.** With 10,000,000 clients, three rounds of four aborted, and the fourth left a third of the clients out. Six machines a position carried the same load on each.
+
+**Cause.** Once a slow machine's queue is longer than TCP's timeout, every segment is sent several times, and the queue stays full. Clients' checks and claims, and the gateway's own outcomes, pushed it that far. Backup workers that took over unasked then added work everywhere else.
+
+**Fix.** Clients of a full gateway send nothing while a round is mixed, the gateway keeps a slow link's queue short, and a backup worker waits to be asked. [The journal](../slow-hosts.md) has each change and its cost.
+
+**Tests.** `sim.TestBrieflySlowMachinesCauseNoStormOfClaims`, `gateway.TestOutcomesKeepASlowLinksQueueShort`, and `packed_test.go` in the client's core.
+
+**What is left.** A machine of position 1 that loses a third of its cores for a whole intake cannot take in its share of 10,000,000 uploads. Its link then jams as before, and rounds can abort. No test in CI shows that case.
