@@ -154,10 +154,10 @@ These were written once those had ended.
 
 ## The third answers
 
-**Thirty machines carried 10,000,000 clients for ten rounds, with nobody left out, where 358ee502 collapsed. No target for latency was met, and busier hosts still made some runs collapse.**
+**Thirty machines carried 10,000,000 clients for ten rounds, with nobody left out, where 358ee502 collapsed. No target for latency was met, and once the hosts got busier, five runs of six with that load collapsed.**
 
-All runs had one set of machines, with AVX-512 IFMA and three gateways on each machine of position 1. No machine was replaced, and each configuration ran once. They took COREHOURS core-hours, and [the outputs](../docs/data/reference-cluster.jsonl) have each run.
-The rows are in the order of time. **The hosts got busier from run 61 on,** so run 65 repeated run 56. A *lost zone* is ten machines of position 1, paused for 44 s just after the third deadline, with 5,000,000 clients, a fifth on TLS, and 1% loss.
+All runs had one set of machines, with AVX-512 IFMA and three gateways on each machine of position 1. No machine was replaced, and each configuration ran once. They took 685 core-hours, and [the outputs](../docs/data/reference-cluster.jsonl) have each run.
+The rows are in the order of time. **The hosts got busier from run 61 on,** so runs 65 and 77 repeated run 56. A *lost zone* is ten machines of position 1, paused for 44 s just after the third deadline, with 5,000,000 clients, a fifth on TLS, and 1% loss.
 
 | run | code | load | latency, s, and the due clients that got in | violations | calls a round |
 |---|---|---|---|--:|--:|
@@ -169,20 +169,38 @@ The rows are in the order of time. **The hosts got busier from run 61 on,** so r
 | 62 | with [spread checks](trials/spread-checks.patch) | 10,000,000 | The warm-up and round 1 aborted, and two rounds took 28 and 38%. We stopped it | not known | 455,111 |
 | 65 | d2ca70bf | 10,000,000 | 14.2, 14.3, 20.6, and 22.3 with 84% | 0 | 239,982 |
 | 67 | with spread checks | a lost zone | 8.3, 8.6, **35.6**, an abort, 22.7 with 81%. We stopped it | 1 | 266,414 |
-| 70 | FINAL | a lost zone | 10.7, 9.3, **33.9**, 20.4 with 99.4%, 19.0 with 99.8% | 0 | 276,358 |
-RUN71
+| 70 | aea46516 | a lost zone | 10.7, 9.3, **33.9**, 20.4 with 99.4%, 19.0 with 99.8% | 0 | 276,358 |
+| 71 | the same | 10,000,000 | An abort, then 33.4, 27.9 and 21.0, with 37, 33 and 41%. We stopped it | not known | 521,900 |
+| 72 | the same, with a turn for every batch | 10,000,000 | The warm-up and round 1 aborted, and round 2 took 23%. We stopped it | not known | 339,287 |
+| 77 | d2ca70bf | 10,000,000 | Round 1 committed after 23.9 s, and about 2,200,000 uploaded for round 2. We stopped it | not known | |
 
 Rounds without a share had everybody in. The other numbers were given to runs that never started.
-In every run that we did not stop, each accepted onion had its outcome. Run 62 was stopped 27 s after a deadline, with 3,477,978 still waiting, so the judge's 10,955,897 violations say nothing about losses. Run 67's was a client that had only one gateway's word when we stopped it.
+In every run that we did not stop, each accepted onion had its outcome. Runs 62, 72 and 77 were stopped with a round in progress, so their millions of violations say nothing about losses. **Run 71 was stopped 102 s after its last deadline, and 161 accepted onions still had no outcome,** as in [bug 793](bugs/bug-793-replies-wait-for-a-jammed-tunnel.md). Run 67's violation was a client that had only one gateway's word.
 
 - **Questions 8 and 10.** [Where the time goes](where-the-time-goes.md#thirty-machines-since-the-changes-for-slow-hosts) has run 56's phases. Its servers took 855 CPU-seconds a round, against run 58's 1,297. They still made 169 handshakes a round, all for a first use, since the rosters kept changing.
 - **Question 9.** After the lost zone of run 57, 99.9% of the datagram clients had their replies in 13.8 s, and of the TLS clients in 29.1 s. Those noticed late, and their handshakes then [waited](handshakes-last.md) behind the outcomes and the next intake.
 - **Question 11** has no answer. Fewer shards give each intake log more uploads, and machines of position 1 with 30 to 38% of their cores withheld jammed in the intake.
 - **Question 12.** The crowd no longer collapses, and misses its 12 s in two rounds of six.
 - **Question 13.** They did not cure it, and both runs with them had an abort. The hosts changed between runs, so that is weak evidence, but the simulator agrees. We left the checks out.
+- **Question 14.** It is the hosts. The code collapsed with turns too, and so did the code of run 56.
+
+### How a run collapses now
+
+We saw two ways, and both are [bug 1070](bugs/bug-1070-briefly-slow-machines-collapse-a-wide-network.md).
+
+1. **A machine of position 1 loses a third of its cores or more for a whole intake,** and jams. That began runs 61 and 62.
+2. **A round commits after 12 s, and its outcomes run into the next intake,** which begins at 15 s. Run 71's first intake was calm on every machine. From the commit on, the two machines that we looked at sent 75,000 to 105,000 packets a second for nine seconds, where a calm intake needs 31,000.
+   For the first three, 10,000 to 42,000 of them were TCP's repeats, and about 40,000 a second came in. Second copies are meant to be left out then, but that rule waits for a queue, and a gateway cannot see a tunnel's.
 
 ### What to try next
 
-- **Take less from a machine of position 1 that is short of cores during the intake.** That began every collapse that we traced ([bug 1070](bugs/bug-1070-briefly-slow-machines-collapse-a-wide-network.md)).
+- **Leave the second copies of a late round out behind a tunnel too,** and pace the outcomes over TLS so that TCP does not repeat them.
+- **Take less from a machine of position 1 that is short of cores during the intake.**
 - **Let a TLS client's handshake through sooner after a lost zone,** if it is owed an outcome.
 - **Give the slowest peel less to do.** It costs 1.3 s at each of two positions.
+
+## The fourth question
+
+This was written before any machine was borrowed. Six machines would not do, since their tunnels cost less, and they have twice failed to predict thirty.
+
+15. With a slower `pace_mbit`, rounds of 10,000,000 clients commit after about 12 s. Does leaving out their second copies keep the next intake whole?

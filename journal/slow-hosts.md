@@ -76,7 +76,60 @@ A gateway also no longer counts waiting at the pace as an overdue fetch, and can
 An independent tester, a model, found three faults in the first form of these changes: bugs [1050](bugs/bug-1050-a-cut-between-two-machines-aborts-a-round.md), [1051](bugs/bug-1051-lookups-wait-in-turn-behind-a-hung-disk.md) and [1052](bugs/bug-1052-a-standing-queue-slows-the-outcomes.md).
 That form also waited four transfers for a late piece. In the simulator, a hung disk then cost 7.3 s in place of 3.3, so it now waits for one.
 
-RESULTS
+## Results
+
+The tester's script ran unchanged with five seeds, at aea46516. **No round aborted, every client got in, and the slowest round took 10.3 s, against a limit of about 8.5.** No run was void or had a violation.
+
+| seed | calm round, s | slow rounds, s | stand-ins | calls a round | slow rounds at 9dc7ef3f, s |
+|---|--:|---|---|--:|---|
+| 1 | 5.7 | 9.2, 9.2 | 0, 1 | 50,763 | 37, 25 (void) |
+| 2 | 5.9 | 9.2, 10.1 | 1, 2 | 51,764 | 47, 48 (void) |
+| 3 | 5.6 | 7.8, 10.3 | 0, 0 | 48,987 | 32, 24 |
+| 4 | 5.6 | 7.8, 8.2 | 0, 0 | 50,723 | |
+| 5 | 5.6 | 7.8, 7.9 | 0, 0 | 49,567 | |
+
+The calm round before the slow ones made no dial between servers. Earlier forms of the changes took 7.7 to 10.4 s with four seeds, and we stopped four other runs of them before they ended. [Real machines](reference-cluster.md#the-third-answers) gained less.
+
+### Each change by itself
+
+[A patch](trials/slow-hosts-undo.patch) takes one change back at a time. Each row is one run with seed 3, so **a difference of under 2 s shows nothing.** Only the checks and the queue decide the latency by themselves.
+
+| taken back | slow rounds, s | stand-ins | segments resent in them | what else changed |
+|---|---|---|--:|---|
+| nothing | 7.8, 10.3 | 0, 0 | 6,000 | |
+| no checks over TLS | 12.2, **17.7** | 3, 10 | 42,000 | 0.1% were left out |
+| the short queue | 8.9, **22.1** | 0, 1 | 17,000 | The calm round took 7.3 s |
+| even hedged claims | 10.1, 10.1 | 0, 1 | 13,200 | Commits came 1.1 to 1.7 s later |
+| later first claims | 10.5, 10.3 | 0, 0 | 14,900 | The calm round met 101,500 claims in place of 80,000 |
+| TCP's own timeout | 8.3, 10.0 | 0, 2 | 16,600 | |
+| backups that wait to be asked | 8.3, 9.1 | 0, 0 | 7,600 | 56,300 calls a round |
+| stable backups | 8.7, 10.9 | 0, 1 | 7,100 | 111 dials between servers in four rounds, in place of 30 |
+
+### Checks that are spread out, or none
+
+Without the check, a lost zone costs TLS clients more, so we built [the other design](trials/spread-checks.patch) too, which spreads the checks over 2 S. In the simulator, slow rounds then committed after 8.3 s, against 6.5 to 7.3 with no check.
+On real machines, a lost zone cost 35.6 s and an abort with spread checks, and 26.6 and 33.9 s without. So the checks bought nothing there, and we chose to make none.
+
+### The scale model against 358ee502
+
+The versions ran alternately, three times each, with eight workloads at once on 32 cores. That made every round slower than [on an idle host](../docs/performance.md#on-the-scale-model), but no run was void, and none had an abort or a violation.
+**The new version was an earlier form,** with spread checks and a wait of four transfers for a late piece. Each figure is the worst round of one run, in seconds.
+
+| workload | 358ee502 | new |
+|---|---|---|
+| `calm` | 10.7, 10.9, 11.1 | 11.5, 11.3, 10.9 |
+| `dead` | 23.7, 24.1, 25.4 | 19.4, 26.7, 17.1 |
+| `zone-loss` | 13.3, 13.6, 13.4 | 13.0, 13.3, 12.8 |
+| `zone-slow` | 17.3, 15.6, 17.0 | 18.7, 15.3, 13.8 |
+| `storm` | 19.2, 18.8, 21.3 | 19.3, 19.3, 18.7 |
+| `slow-suddenly` | 14.4, 14.5, 15.2 | 14.5, 14.7, 13.7 |
+| `slow-link-half` | 16.5, 17.8, 16.1 | 17.2, 17.2, 17.2 |
+| `slow-cores-quarter` | 20.7, 37.1, 21.9 | **63.1**, 22.3, **61.0** |
+
+**A machine that keeps a quarter of its cores now costs more.** At aea46516, one run of `slow-cores-quarter` on an idle host had no round like those above: its worst took 18.3 s, against 18.1. But while a machine stayed slow, rounds took 13.9 to 14.8 s, against 9.1 to 9.6.
+The late clients all used TLS. We infer that their checks used to time out at the slow gateway, so that they left it, and that they now stay.
+
+With no check, single runs on an idle host took 7.2 s against 7.4 for `calm`, 11.3 against 12.0 for `dead`, and **13.2 against 12.3** for `zone-loss`.
 
 ## What we tried to delete, and kept
 

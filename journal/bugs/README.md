@@ -578,4 +578,5 @@ Several pages also say what the fix leaves. The manual lists the [open ones](../
 | 1050 | [A cut between two machines aborts a round](bug-1050-a-cut-between-two-machines-aborts-a-round.md) | fixed |
 | 1051 | [Lookups wait in turn behind a hung disk](bug-1051-lookups-wait-in-turn-behind-a-hung-disk.md) | fixed |
 | 1052 | [A standing queue slows the outcomes](bug-1052-a-standing-queue-slows-the-outcomes.md) | fixed |
+| 1060 | [A test replied before the page knew of a taken line](bug-1060-a-test-replied-before-the-page-knew-of-a-taken-line.md) | fixed |
 | 1070 | [A few briefly slow machines collapse a wide network](bug-1070-briefly-slow-machines-collapse-a-wide-network.md) | **open in part** |

@@ -10,4 +10,4 @@
 
 **Tests.** `sim.TestBrieflySlowMachinesCauseNoStormOfClaims`, `gateway.TestOutcomesKeepASlowLinksQueueShort`, and `packed_test.go` in the client's core.
 
-**What is left.** A machine of position 1 that loses a third of its cores for a whole intake cannot take in its share of 10,000,000 uploads. Its link then jams as before, and rounds can abort. No test in CI shows that case.
+**What is left.** With 10,000,000 clients on busy hosts, [five runs of six still collapsed](../reference-cluster.md#how-a-run-collapses-now). Either one machine of position 1 lost a third of its cores for a whole intake, or a round's outcomes were so late that they ran into the next intake. No test in CI shows those cases.
