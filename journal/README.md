@@ -232,7 +232,7 @@ translates them.
 | [stripes](stripes.md) | On some virtual machines one connection carries a third of the link, so the longest pieces use four |
 | [calls-by-endpoint](calls-by-endpoint.md) | On thirty machines most calls are pings, the probe and lookups, and not batches. The handshakes come from new pairs of workers |
 | [withheld-cores-model](withheld-cores-model.md) | The test bed and the simulator can make a tenth of the machines briefly slow, which is what the collapse needs |
-| [slow-hosts](slow-hosts.md) | A slow machine's link jams once TCP resends what is queued. Clients of full gateways now keep off it, and backups wait to be asked. Thirty machines then carried 10,000,000 clients, but not on busy hosts |
+| [slow-hosts](slow-hosts.md) | A slow machine's link jams once TCP resends what is queued. Clients of full gateways now keep off it, and backups wait to be asked. Thirty machines then carried 10,000,000 clients in four runs of eleven |
 | [extra-time-traced](extra-time-traced.md) | A lock convoy in the pace cost 0.6 s with 500,000 clients. The probe and the order of outcomes are most of the extra processor time that we can name |
 | [version-5-runs](version-5-runs.md) | Thirty machines a position, floods and failed gateways, with version 5 of the client protocol |
 | [growth](growth.md) | Memory and disks stay level over 200 rounds. Only crashes left anything behind |

@@ -232,3 +232,5 @@ We planted five faults in the old client: no `crowdWindow`, one that is S shorte
 | `2*h.Cost.Time` in `HedgeGroup`; the new rule in `linkIsNeeded` | **Nothing** among the related tests of their packages |
 
 The existing tests also missed three regressions. A cut between two machines could abort a round at a large capacity, lookups waited in turn behind a hung disk, and a standing queue of 200 datagrams slowed the outcomes.
+
+Another independent reviewer, a model, read three later changes and ran nothing. It accepted all three: the browser test of [bug 1060](bugs/bug-1060-a-test-replied-before-the-page-knew-of-a-taken-line.md), the waits in `rpc/backup_test.go` (92be5e06), and the data race in `TestAnOutcomeThatWaitsAtThePaceIsCalledPending` (b8903ee3).

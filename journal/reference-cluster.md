@@ -172,7 +172,7 @@ The rows are in the order of time. **The hosts got busier from run 61 on,** so r
 | 70 | aea46516 | a lost zone | 10.7, 9.3, **33.9**, 20.4 with 99.4%, 19.0 with 99.8% | 0 | 276,358 |
 | 71 | the same | 10,000,000 | An abort, then 33.4, 27.9 and 21.0, with 37, 33 and 41%. We stopped it | not known | 521,900 |
 | 72 | the same, with a turn for every batch | 10,000,000 | The warm-up and round 1 aborted, and round 2 took 23%. We stopped it | not known | 339,287 |
-| 77 | d2ca70bf | 10,000,000 | Round 1 committed after 23.9 s, and about 2,200,000 uploaded for round 2. We stopped it | not known | |
+| 77 | d2ca70bf | 10,000,000 | 44.3 with 52%, and 31.6 with 20%. We stopped it | not known | 389,485 |
 
 Rounds without a share had everybody in. The other numbers were given to runs that never started.
 In every run that we did not stop, each accepted onion had its outcome. Runs 62, 72 and 77 were stopped with a round in progress, so their millions of violations say nothing about losses. **Run 71 was stopped 102 s after its last deadline, and 161 accepted onions still had no outcome,** as in [bug 793](bugs/bug-793-replies-wait-for-a-jammed-tunnel.md). Run 67's violation was a client that had only one gateway's word.
@@ -204,3 +204,19 @@ We saw two ways, and both are [bug 1070](bugs/bug-1070-briefly-slow-machines-col
 This was written before any machine was borrowed. Six machines would not do, since their tunnels cost less, and they have twice failed to predict thirty.
 
 15. With a slower `pace_mbit`, rounds of 10,000,000 clients commit after about 12 s. Does leaving out their second copies keep the next intake whole?
+
+## The fourth answer
+
+**The question has no answer, since we could not make rounds late by the right amount.** The hosts decided a round's time more than the pace did. So [the change](trials/no-late-second-copies.patch) is not merged.
+
+These runs had a new set of machines with AVX-512 IFMA, and 10,000,000 clients. They took about 180 core-hours. Run 91 was to be ten rounds of the merged code.
+
+| run | code | `pace_mbit` | commits, s, from the warm-up on | latency, s, and the due clients that got in | violations |
+|---|---|--:|---|---|--:|
+| 80 | with the change | 1,000 | 17.6, an abort, 9.9 | Round 2 took 25%. We stopped it | not known |
+| 82 | the same | 1,700 | 8.0, 9.0, 8.8 | 13.4 and 14.3, with at least 99.99% | 0 |
+| 85 | dbc2d124 | 1,150 | 10.0, 10.0, 6.9 | 13.5 and 11.0, with at least 99.98% | 0 |
+| 91 | the same | 1,700 | Two aborts, 20.1, two aborts | 27.6 with 27%. We stopped it | not known |
+
+**So the merged code has carried two rounds of this load, and not ten.** Run 56 had an earlier form of the same changes. Of all eleven runs with this load and any form of them, four had no abort and no round with under 80% in.
+In run 91, two machines of position 1 had 33 and 46% of their cores withheld through the first intake. Thirty machines of four cores have no margin for 10,000,000 clients, when a tunnel takes their cores and the hosts withhold some.

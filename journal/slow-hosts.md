@@ -129,6 +129,7 @@ The versions ran alternately, three times each, with eight workloads at once on 
 **A machine that keeps a quarter of its cores now costs more.** At aea46516, one run of `slow-cores-quarter` on an idle host had no round like those above: its worst took 18.3 s, against 18.1. But while a machine stayed slow, rounds took 13.9 to 14.8 s, against 9.1 to 9.6.
 The late clients all used TLS. We infer that their checks used to time out at the slow gateway, so that they left it, and that they now stay.
 
+We repeated the comparison with the merged code, and **that is void:** by our mistake, all six runs used the new program, and their times were not printed. In one, on a starved host, a client of `dead` had not been told that it was left out when the run ended.
 With no check, single runs on an idle host took 7.2 s against 7.4 for `calm`, 11.3 against 12.0 for `dead`, and **13.2 against 12.3** for `zone-loss`.
 
 ## What we tried to delete, and kept

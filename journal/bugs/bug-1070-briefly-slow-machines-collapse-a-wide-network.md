@@ -10,4 +10,4 @@
 
 **Tests.** `sim.TestBrieflySlowMachinesCauseNoStormOfClaims`, `gateway.TestOutcomesKeepASlowLinksQueueShort`, and `packed_test.go` in the client's core.
 
-**What is left.** With 10,000,000 clients on busy hosts, [five runs of six still collapsed](../reference-cluster.md#how-a-run-collapses-now). Either one machine of position 1 lost a third of its cores for a whole intake, or a round's outcomes were so late that they ran into the next intake. No test in CI shows those cases.
+**What is left.** With 10,000,000 clients on busy hosts, [most runs still collapsed](../reference-cluster.md#how-a-run-collapses-now). Either one machine of position 1 lost a third of its cores for a whole intake, or a round's outcomes were so late that they ran into the next intake. No test in CI shows those cases.
