@@ -51,6 +51,7 @@ func endpoints(p int) map[string][]rpc.Group {
 		"/linktest":    {{Position: 1, Role: worker}, {Position: 2, Role: worker}, {Position: 3, Role: worker}},
 		"/offer/R":     {{Position: 1, Role: replica}, {Position: 2, Role: replica}, {Position: 3, Role: replica}},
 		"/signature/R": {{Position: 1, Role: replica}},
+		"/pingback":    {{Position: 1, Role: replica}, {Position: 2, Role: replica}, {Position: 3, Role: replica}, {Position: 1, Role: worker}, {Position: 2, Role: worker}, {Position: 3, Role: worker}},
 		"/up":          {{Position: 1, Role: replica}},
 
 		"/config":  append(own(worker, gateway, table, operator), rpc.Group{Position: 1, Role: replica}, rpc.Group{Position: 2, Role: replica}, rpc.Group{Position: 3, Role: replica}),

@@ -23,7 +23,7 @@ var (
 		"outcome": `committed|aborted|answered|refused`, "moment": publicMoments, "transport": `datagram|tls`, "release": `\(devel\)|v\S+`,
 	}
 	publicFields = publicMoments + `|node|waiting|majority|leads|replicas|spare|format|edition|newest_edition|expires|configuration_expires|skew_s|disk_headroom|` +
-		`period_s|first_round|open_round|last_good_round|stand_ins|rounds|number|moments|stood_for|slow|speeds|cores_s|link_s|uploads|left_out|left_out_round|broken_links|unreached|unheard|bad_files|disk_full|lost_files|` +
+		`period_s|first_round|open_round|last_good_round|stand_ins|rounds|number|moments|stood_for|slow|speeds|cores_s|link_s|uploads|left_out|left_out_round|broken_links|unreached|apart|unheard|bad_files|disk_full|lost_files|` +
 		`release|gateway_releases|gateway\d+\.p1|sent_s|sent_last|` +
 		`table|issue|served|blocks|desks|answered|refused`
 )

@@ -4,11 +4,13 @@ package monitoring
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/harborline/deaddrop/internal/lab/cluster"
 	"github.com/harborline/deaddrop/internal/ops/status"
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
 )
 
 // awaitCutLink waits until a node's /readyz names its link to a peer. It reports whether the node was ready before that.
@@ -93,4 +95,34 @@ func TestANodeThatNobodyReachesIsNotReady(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+// Rounds go on over the other nodes' links, so only a further stop would show these cuts.
+func TestANodeThatIsCutOffFromAnotherPositionSaysSo(t *testing.T) {
+	t.Parallel()
+	b := newFixture(t)
+	wrong := b.node("gateway0.p1").Address
+	for _, n := range b.Nodes() {
+		if n.ID.Position == 2 && n.ID.Role == netconf.Replica {
+			b.node("replica1.p1").Route(n.ID, wrong)
+		}
+		if n.ID.Position != 2 && n.ID.Role == netconf.Worker {
+			n.Route(b.node("worker1.p2").ID, wrong)
+		}
+	}
+	b.must(b.Start(t.Context()))
+
+	for name, reason := range map[string]string{"replica1.p1": ".p2, which is up", "worker1.p2": "a connection from position"} {
+		n := b.node(name)
+		b.await(func() error {
+			if _, err := n.Get(t.Context(), "/readyz"); !strings.Contains(fmt.Sprint(err), reason) {
+				return fmt.Errorf("%s does not wait for %q: %v", name, reason, err)
+			}
+			return nil
+		})
+		short, _, _ := strings.Cut(name, ".")
+		b.sees(n.ID.Position, name+" alone as cut off", func(v status.View) bool {
+			return slices.ContainsFunc(v.Problems, func(p string) bool { return strings.HasSuffix(p, "firewalls: "+short+".") })
+		})
+	}
 }

@@ -39,7 +39,7 @@ var (
 	// These are for /config alone: the caller's edition, digests of its revocations and renewals, and a constant.
 	syncFields = strings.Fields("Edition Digest Renewals Version")
 	// These have one length of request and of answer; a share has two, and a share of a ticket key three.
-	fixedEndpoints = strings.Fields("secret share signature boot keep echo leftout sent rollcall speed linktest load up epochshare")
+	fixedEndpoints = strings.Fields("secret share signature boot keep echo leftout sent rollcall speed linktest load up epochshare pingback")
 
 	publicAttributes = strings.Fields("time level msg node round err step index shard record reason sync to edition")
 	// A busy machine can cause these messages in any round.
@@ -185,6 +185,7 @@ func (v *view) checkBodies(t *testing.T) {
 }
 
 // namesOnlyPeers checks that a request lists only nodes of the caller's position, and its answer only some of those.
+// A replica may also list the other positions' replicas.
 func namesOnlyPeers(x exchange) bool {
 	var asked, answered []netconf.ID
 	if json.Unmarshal(x.request.body, &asked) != nil || json.Unmarshal(x.answer.body, &answered) != nil {
@@ -192,7 +193,10 @@ func namesOnlyPeers(x exchange) bool {
 	}
 	isForeign := func(id netconf.ID) bool { return id.Position != x.caller.Position }
 	isUnasked := func(id netconf.ID) bool { return !slices.Contains(asked, id) }
-	return !isForeign(x.server) && !slices.ContainsFunc(asked, isForeign) && !slices.ContainsFunc(answered, isUnasked)
+	isNoPeer := func(id netconf.ID) bool {
+		return isForeign(id) && (id.Role != netconf.Replica || x.caller.Role != netconf.Replica)
+	}
+	return !isForeign(x.server) && !slices.ContainsFunc(asked, isNoPeer) && !slices.ContainsFunc(answered, isUnasked)
 }
 
 // isPollAnswerFor checks that only position 1's gateways get ticket keys. Each has a fixed

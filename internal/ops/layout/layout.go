@@ -116,6 +116,7 @@ type Lack string
 // What a position can lack.
 const (
 	NoMajority   Lack = "no majority of the replicas"
+	NoLink       Lack = "no replica that reaches the other positions"
 	NoWorker     Lack = "no worker"
 	FewWorkers   Lack = "fewer than a third of the workers" // a worker takes only a few times its share
 	NoSecondZone Lack = "workers in fewer than two zones"   // of position 1, which stores everything twice
@@ -126,7 +127,7 @@ const (
 
 // StopsRounds reports whether no round at all can run.
 func (l Lack) StopsRounds() bool {
-	return l == NoMajority || l == NoWorker || l == NoSecondZone || l == NoGateway
+	return l == NoMajority || l == NoLink || l == NoWorker || l == NoSecondZone || l == NoGateway
 }
 
 // Lacks returns nothing if the nodes can run rounds at the full capacity, and serve any table.

@@ -121,3 +121,24 @@ func TestThisMachinesClockIsNamedIfMostReplicasDisagreeWithIt(t *testing.T) {
 		}
 	}
 }
+
+func TestAPositionDependsOnItsLastNodeThatReachesTheOthers(t *testing.T) {
+	for _, c := range []struct {
+		apart []string
+		zones []string
+	}{
+		{[]string{"replica1"}, []string{"a", "b", "c"}},
+		{[]string{"replica1", "replica2"}, []string{"b", "c"}},
+		{[]string{"worker2"}, []string{"c"}},
+	} {
+		n, _ := nt.Found(machines("abc"))
+		_, answers := viewWithCut("", "replica0", 80)
+		for i, a := range answers {
+			answers[i].Report.Apart = slices.Contains(c.apart, name(a.ID))
+		}
+		v := Summarize(n, 1, n.Opens(101), answers)
+		if v.State != Degraded || !slices.Equal(v.Survives.Zones, c.zones) || !strings.Contains(v.Text(false), strings.Join(c.apart, ", ")) {
+			t.Errorf("with %v cut off:\n%s", c.apart, v.Text(false))
+		}
+	}
+}

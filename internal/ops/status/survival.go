@@ -57,9 +57,11 @@ const (
 func (v *View) checkSurvival(n *netconf.Network, answers []survey.Answer) {
 	down := map[netconf.ID]bool{}
 	full := map[netconf.ID]bool{}
+	apart := map[netconf.ID]bool{}
 	for i, node := range v.Nodes {
 		works := (node.State == Ready || node.State == Slow) && (node.ID.Role != netconf.Replica || answers[i].Report.Majority)
-		down[node.ID] = !works || isIsolated(answers[i])
+		down[node.ID] = !works || isIsolated(answers[i]) || (answers[i].Report.Apart && node.ID.Role == netconf.Worker)
+		apart[node.ID] = answers[i].Report.Apart // such a replica still votes
 		full[node.ID] = answers[i].Report.DiskFull
 	}
 	all := layout.Of(v.Position, n.Located(v.Open).Positions[v.Position-1])
@@ -76,6 +78,9 @@ func (v *View) checkSurvival(n *netconf.Network, answers []survey.Answer) {
 		lacks := left.Lacks()
 		if working.Count(netconf.Table) == 0 { // checkTable reports that, and no further loss is to blame
 			lacks = slices.DeleteFunc(lacks, func(lack layout.Lack) bool { return lack == layout.NoTable })
+		}
+		if len(lacks) == 0 && left.Without(func(n layout.Node) bool { return apart[n.ID] }).Count(netconf.Replica) == 0 {
+			lacks = append(lacks, layout.NoLink)
 		}
 		if len(lacks) == 0 && lacksRoom(left, full) {
 			lacks = append(lacks, noRoom)

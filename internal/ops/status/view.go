@@ -301,6 +301,7 @@ func (v *View) checkMachines(n *netconf.Network, answers []survey.Answer) {
 	reportNodes("Clock off by over a second", func(_ Node, a survey.Answer) bool { return math.Abs(a.Report.Skew) > maxSkew })
 	reportNodes("Replies or boards are lost, and the other workers have no copy", func(_ Node, a survey.Answer) bool { return a.Report.LostFiles > 0 })
 	reportNodes("Unable to copy blocks from the other positions", func(_ Node, a survey.Answer) bool { return isIsolated(a) })
+	reportNodes("Cut off from another position, so read their /readyz and check the firewalls", func(_ Node, a survey.Answer) bool { return a.Report.Apart })
 	reportNodes("Disk too full for more uploads", func(_ Node, a survey.Answer) bool { return a.Report.DiskFull })
 	reportNodes("Disk nearly full", func(_ Node, a survey.Answer) bool {
 		return a.Report.DiskHeadroom != nil && *a.Report.DiskHeadroom < minHeadroom

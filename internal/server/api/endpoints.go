@@ -105,6 +105,7 @@ var (
 	LeftOut    = define[uint64]("/leftout/{round}", 4, 0, gateways)
 	Rejoin     = define[None]("/rejoin", 64<<10, 64<<10, replicas)
 	Probe      = define[None]("/probe", maxProbe, maxProbe, replicas, workers, gateways)
+	PingBack   = define[None]("/pingback", 0, 1, Caller{netconf.Replica, Any}, Caller{netconf.Worker, Any}) // workers serve it too
 	Leader     = define[None]("/leader", 0, 0, operators)
 
 	// The longest message holds a configuration, all revocations in under 600 kB, and a

@@ -162,6 +162,8 @@ type Report struct {
 	// Link is like Waiting, for a cut link. It is not sent to the status command, which counts a node
 	// that waits as down, and can judge links more exactly from all the nodes' Unreached.
 	Link string `json:"-"`
+	// Apart says that the links between this node and another position are cut in some direction, although that position is up.
+	Apart bool `json:"apart,omitempty"`
 	// Unheard lists the gateways that have not polled a replica for UnheardAfter. They may be down.
 	Unheard []netconf.ID `json:"unheard,omitempty"`
 	// OutOfService says that a gateway is drained, or runs ahead of its edition, so that no client is sent to it.

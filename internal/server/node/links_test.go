@@ -50,7 +50,7 @@ func TestOnlyACutLinkMakesANodeUnready(t *testing.T) {
 		for _, s := range steps {
 			now.Store(&s)
 			time.Sleep(s.lasts)
-			if got := w.waiting(); !strings.HasPrefix(got, s.want) || (got == "") != (s.want == "") {
+			if got, _ := w.waiting(); !strings.HasPrefix(got, s.want) || (got == "") != (s.want == "") {
 				t.Errorf("%s: it waits for %q, want %q", s.name, got, s.want)
 			}
 		}
@@ -62,8 +62,9 @@ func TestANodeIsUnreadyWhileNoReplicaReachesIt(t *testing.T) {
 		var reachable atomic.Bool
 		var calls atomic.Int64
 		w := linkWatch{
-			self:    []netconf.ID{{Position: 1, Role: netconf.Worker}},
-			missing: func() []netconf.ID { return nil },
+			self:     []netconf.ID{{Position: 1, Role: netconf.Worker}},
+			missing:  func() []netconf.ID { return nil },
+			uncalled: func(context.Context) []netconf.ID { return nil },
 			probe: func(_ context.Context, peers []netconf.ID) ([]netconf.ID, bool) {
 				calls.Add(int64(len(peers)))
 				if !reachable.Load() {
@@ -89,8 +90,46 @@ func TestANodeIsUnreadyWhileNoReplicaReachesIt(t *testing.T) {
 		} {
 			reachable.Store(s.reachable)
 			time.Sleep(s.lasts)
-			if got, calls := w.waiting(), calls.Swap(0); (got == "") != s.ready || calls > s.mostCalls {
+			got, _ := w.waiting()
+			if calls := calls.Swap(0); (got == "") != s.ready || calls > s.mostCalls {
 				t.Errorf("%s: after %d calls it waits for %q", s.name, calls, got)
+			}
+		}
+	})
+}
+
+func TestANodeIsUnreadyWhileAnotherPositionCannotReachIt(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		var cut atomic.Bool
+		w := linkWatch{
+			self:    []netconf.ID{{Position: 1, Role: netconf.Worker}},
+			missing: func() []netconf.ID { return nil },
+			probe:   func(_ context.Context, peers []netconf.ID) ([]netconf.ID, bool) { return peers, true },
+			uncalled: func(context.Context) []netconf.ID {
+				if cut.Load() {
+					return []netconf.ID{{Position: 2}}
+				}
+				return nil
+			},
+		}
+		cut.Store(true)
+		go w.run(t.Context())
+
+		time.Sleep(linkInterval / 2)
+		for _, s := range []struct {
+			name       string
+			cut, ready bool
+			lasts      time.Duration
+		}{
+			{"it starts behind a firewall", true, false, linkInterval},
+			{"that is opened", false, true, linkInterval},
+			{"the other position has just restarted", true, true, askAgainAfter + cutAfter - linkInterval},
+			{"it stays away", true, false, 2 * linkInterval},
+		} {
+			cut.Store(s.cut)
+			time.Sleep(s.lasts)
+			if got, ends := w.waiting(); strings.Contains(got, "from position 2") == s.ready || (len(ends) == 0) != s.ready {
+				t.Errorf("%s: it waits for %q, and names %v", s.name, got, ends)
 			}
 		}
 	})

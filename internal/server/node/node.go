@@ -48,7 +48,8 @@ type server struct {
 	follower *configsync.Follower
 	recorder *health.Recorder
 	log      *slog.Logger
-	pool     *arena.Pool // only a worker uses it
+	pool     *arena.Pool         // only a worker uses it
+	peers    func() []netconf.ID // those to which it keeps connections
 }
 
 var roles = map[netconf.Role]func(server, context.Context) error{
@@ -138,8 +139,9 @@ func runOnce(stop context.Context, cfg *config.Node, pool *arena.Pool, log *slog
 	client := rpc.Connect(cfg)
 	recorder.AddSource(func(r *health.Report) { r.Unreached = unreached(cfg, client) })
 	neighbours := &worker.Neighbours{Self: cfg.ID}
-	defer client.KeepConnected(func() []netconf.ID { return peersOf(cfg, neighbours) })()
-	return run(server{cfg, l, client, follower, recorder, log, pool}, stop)
+	peers := func() []netconf.ID { return peersOf(cfg, neighbours) }
+	defer client.KeepConnected(peers)()
+	return run(server{cfg, l, client, follower, recorder, log, pool, peers}, stop)
 }
 
 // LedgerDir is where a replica keeps its ledger.
@@ -181,6 +183,7 @@ func (s server) runReplica(stop context.Context) error {
 	})
 	serveStatus(r.Mux, s.recorder)
 	api.Probe.Serve(r.Mux, s.serveProbe)
+	api.PingBack.Serve(r.Mux, s.servePingBack)
 	s.watchLinks(stop, records.SilentPeers)
 	api.Rejoin.Serve(r.Mux, func(ctx context.Context, req rpc.Request, _ api.None) ([]byte, error) {
 		return records.Serve(ctx, req.From.Index, req.Body)
@@ -221,6 +224,7 @@ func (s server) runWorker(ctx context.Context) error {
 		OpenStore: entry.Config{Disk: durable.Dir(s.cfg.Data), Boot: binary.BigEndian.Uint64(boot[:]), DiskIsFull: watchDisk(ctx, s.cfg, s.log)}.Open,
 	})
 	serveStatus(w.Mux, s.recorder)
+	api.PingBack.Serve(w.Mux, s.servePingBack)
 	s.watchLinks(ctx, nil)
 	go trimPool(ctx, s.pool, s.cfg.Net.Period)
 	return untilSetBack(ctx, w.Clock, func(ctx context.Context) error {

@@ -42,8 +42,8 @@ func unreached(cfg *config.Node, client *rpc.Client) []netconf.ID {
 	return slices.DeleteFunc(ownPeers(cfg), func(id netconf.ID) bool { return !client.CannotReach(id) })
 }
 
-// watchLinks makes the node's readiness depend on its links to its ownPeers, until ctx ends. A replica
-// passes the function that lists those whose ledger's port is silent, and any other node passes nil.
+// watchLinks makes the node's readiness depend on its links, until ctx ends. A replica passes the
+// function that lists the ownPeers whose ledger's port is silent, and any other node passes nil.
 func (s server) watchLinks(ctx context.Context, silentLedgers func() []netconf.ID) {
 	w := &linkWatch{
 		missing: func() []netconf.ID {
@@ -51,13 +51,34 @@ func (s server) watchLinks(ctx context.Context, silentLedgers func() []netconf.I
 			if silentLedgers != nil {
 				silent = silentLedgers()
 			}
-			return slices.DeleteFunc(ownPeers(s.cfg), func(id netconf.ID) bool { return s.client.IsConnected(id) && !slices.Contains(silent, id) })
+			missing := slices.DeleteFunc(ownPeers(s.cfg), func(id netconf.ID) bool { return s.client.IsConnected(id) && !slices.Contains(silent, id) })
+			for _, theirs := range s.foreignPeers() { // the replicas can probe only other replicas
+				if s.cfg.ID.Role == netconf.Replica && !slices.ContainsFunc(theirs, s.client.IsConnected) {
+					missing = append(missing, theirs...)
+				}
+			}
+			return missing
 		},
-		probe: s.probe,
+		probe:    s.probe,
+		uncalled: s.uncalled,
 	}
 	if s.cfg.ID.Role != netconf.Gateway {
 		w.self = []netconf.ID{s.cfg.ID}
 	}
-	s.recorder.AddSource(func(r *health.Report) { r.Link = w.waiting() })
+	s.recorder.AddSource(func(r *health.Report) {
+		var cut []netconf.ID
+		r.Link, cut = w.waiting()
+		r.Apart = slices.ContainsFunc(cut, func(id netconf.ID) bool { return id.Position != s.cfg.ID.Position })
+	})
 	go w.run(ctx)
+}
+
+// foreignPeers lists the peers in each other position.
+func (s server) foreignPeers() (byPosition [onion.Positions][]netconf.ID) {
+	for _, id := range s.peers() {
+		if id.Position != s.cfg.ID.Position {
+			byPosition[id.Position-1] = append(byPosition[id.Position-1], id)
+		}
+	}
+	return byPosition
 }
