@@ -9,6 +9,12 @@ func space(dir string) (free int64, inMemory bool, err error) {
 	return int64(s.Bavail) * int64(s.Bsize), kind == unix.TMPFS_MAGIC || kind == unix.RAMFS_MAGIC, err
 }
 
+// onSeparateDisks reports whether two folders exist, on different file systems.
+func onSeparateDisks(a, b string) bool {
+	var first, second unix.Stat_t
+	return unix.Stat(a, &first) == nil && unix.Stat(b, &second) == nil && first.Dev != second.Dev
+}
+
 // fileLimit is the soft limit, which Go has already raised as far as it may.
 func fileLimit() int {
 	var limit unix.Rlimit

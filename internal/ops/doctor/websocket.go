@@ -24,6 +24,8 @@ func (r *Report) webSocket(n *config.Node, now time.Time) {
 		return
 	case listed.WebSocket == "":
 		r.add(check, Warn, "add websocket to the node's entry in the inventory, and publish an edition", "the node listens at %s, and no edition lists that", n.WebSocket.Listen)
+	case len(n.WebSocket.Proxies) == 0 && !listensAsListed(n.WebSocket.Listen, listed.WebSocket):
+		r.add(check, Warn, "listen at the listed port, unless a balancer forwards it", "the edition lists %s, and the node listens at %s", listed.WebSocket, n.WebSocket.Listen)
 	default:
 		r.add(check, OK, "", "%s, at %s", listed.WebSocket, n.WebSocket.Listen)
 	}
@@ -45,4 +47,11 @@ func (r *Report) webSocket(n *config.Node, now time.Time) {
 			r.add(check, Fail, "get a certificate for that host, or correct the inventory", "%v", err)
 		}
 	}
+}
+
+func listensAsListed(listen, url string) bool {
+	address, _ := netconf.SplitWebSocket(url)
+	_, listed, _ := net.SplitHostPort(address)
+	_, port, _ := net.SplitHostPort(listen)
+	return port == listed
 }

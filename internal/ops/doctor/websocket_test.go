@@ -28,6 +28,9 @@ func TestAWebSocketIsComparedWithTheEdition(t *testing.T) {
 	expect(t, examine(80*day), "websocket", Warn, "renew it")
 	expect(t, examine(91*day), "websocket", Fail, "renew it")
 
+	n.WebSocket.Listen = ":1"
+	expect(t, examine(0), "websocket", Warn, "listen at the listed port")
+
 	n.WebCertificate().Leaf.IPAddresses = nil
 	expect(t, examine(0), "websocket", Fail, "get a certificate for that host")
 	n.WebSocket = nil

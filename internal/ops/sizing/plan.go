@@ -147,5 +147,8 @@ func (p Plan) String() string {
 	rows("STEADY CLIENTS", p.Steady[:])
 	rows("SHORT VISITS", p.ShortVisits[:])
 	table.Flush()
+	if p.ShortVisits[0].Machines > measuredMachines {
+		fmt.Fprintf(&text, "\nNo position of more than %d machines has been run, so test this size before you rely on it.\n", measuredMachines)
+	}
 	return strings.TrimSpace(text.String())
 }

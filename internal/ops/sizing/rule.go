@@ -26,12 +26,18 @@ const (
 	mixedOnions     = 280_000 // at the other positions
 )
 
+// The runs behind those figures had this much noise, and no more machines in a position than this.
+const (
+	measuredNoise    = 300_000
+	measuredMachines = 30
+)
+
 // headroom is the capacity for each client, since clients spread unevenly over the gateways.
 const headroom = 1.25
 
 // working is how many machines of a position must be up for so many clients, of which one machine of position 1 carries each.
 func working(position, clients, each, noise int, period time.Duration) int {
-	machines := float64(clients) / float64(each)
+	machines := float64(clients)/float64(each) + float64(max(0, noise-measuredNoise))/mixedOnions
 	if position > 1 {
 		machines = float64(clients+(position-1)*noise) / mixedOnions
 	}

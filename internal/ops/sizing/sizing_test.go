@@ -3,6 +3,7 @@ package sizing
 import (
 	"fmt"
 	"math"
+	"strings"
 	"testing"
 
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
@@ -61,6 +62,24 @@ func TestSizesThatWereNeverRunAreRefused(t *testing.T) {
 	for _, c := range [][2]int{{0, 300_000}, {-1, 300_000}, {MaxClients + 1, 300_000}, {1000, -1}} {
 		if _, err := For(c[0], c[1]); err == nil {
 			t.Errorf("%d clients with %d noise got a plan", c[0], c[1])
+		}
+	}
+}
+
+func TestMoreNoiseTakesMoreMachinesInEveryPosition(t *testing.T) {
+	usual, _ := For(2_000_000, 300_000)
+	noisy, err := For(2_000_000, 1_000_000)
+	for i := range usual.Steady {
+		if err != nil || noisy.Steady[i].Machines <= usual.Steady[i].Machines {
+			t.Errorf("%+v with more noise, and %+v without: %v", noisy.Steady[i], usual.Steady[i], err)
+		}
+	}
+}
+
+func TestAPlanSaysIfItsSizeWasNeverRun(t *testing.T) {
+	for clients, want := range map[int]bool{2_000_000: false, 5_000_000: true} {
+		if plan, _ := For(clients, 300_000); strings.Contains(plan.String(), "test this size") != want {
+			t.Error(plan)
 		}
 	}
 }

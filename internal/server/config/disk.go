@@ -187,7 +187,7 @@ func gatewaysShare(e *netconf.Edition, id netconf.ID, bytes int64) int64 {
 }
 
 // workersShare is how much of some data, which is stored twice, one of position 1's workers has. One of the two
-// copies is always outside the largest zone.
+// copies is always outside the largest zone, and a spare stores none.
 func workersShare(e *netconf.Edition, bytes int64) int64 {
 	workers := e.Serving(1, netconf.Worker)
 	inZone := map[string]int{}
@@ -196,5 +196,7 @@ func workersShare(e *netconf.Edition, bytes int64) int64 {
 		inZone[e.Zone(id)]++
 		largest = max(largest, inZone[e.Zone(id)])
 	}
-	return max(2*bytes/int64(len(workers)), bytes/int64(max(len(workers)-largest, 1)))
+	shards := max(e.Positions[0].Shards, 2)
+	own := (shards + len(workers) - 1) / len(workers)
+	return max(2*bytes*int64(own)/int64(shards), bytes/int64(max(len(workers)-largest, 1)))
 }

@@ -111,3 +111,20 @@ func TestOldBoardsGoBeforeAWorkerOnTheSameDiskWarns(t *testing.T) {
 		}
 	}
 }
+
+func TestAWorkersDiskHoldsItsShardsWhileSparesHoldNone(t *testing.T) {
+	for _, shards := range []int{1, 2, 4, 7, 8, 12, 16} {
+		e := nt.Zoned("abcabcab", shards)
+		held := map[netconf.ID]int64{}
+		for _, pair := range e.Pairs(1, shards, nil) {
+			held[pair[0]]++
+			held[pair[1]]++
+		}
+		for id, count := range held {
+			flood := int64(e.CommitsKept()) * int64(e.MaxUploads()) * int64(intake.RowSize+onion.BoxSize) * count / int64(shards)
+			if need := config.DiskNeededIn(e, id); need < flood {
+				t.Errorf("%v has %d of %d shards, which take %d bytes, and its disk has %d", id, count, shards, flood, need)
+			}
+		}
+	}
+}
