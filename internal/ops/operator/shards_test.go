@@ -51,3 +51,20 @@ func TestALargePositionHasSpareWorkersUnlessItsShardsAreSet(tt *testing.T) {
 		}
 	}
 }
+
+// The default has changed between releases, and a draft copies each part from the last edition.
+func TestAnEditionKeepsItsShardsIfTheInventoryNamesNone(tt *testing.T) {
+	t := meet(tt)
+	t.agree(t.first)
+	nodes := zoned("abc", "abcabcabc", "abc")
+	t.setInventory("shards = 9\n" + nodes)
+	t.agree(nt.Must(t.ops[0].Draft(operator.Terms{Begin: t.now.Add(4 * day)}, []operator.Part{nt.Must(t.ops[0].Part(t.now))}, t.now)))
+
+	t.setInventory(nodes)
+	d := nt.Must(t.ops[1].Draft(operator.Terms{Noise: 400, Begin: t.now.Add(5 * day)}, nil, t.now))
+	other := clone(d)
+	other.Positions[0].Shards = 7
+	_, err := t.ops[0].Sign(other, false, t.now)
+	t.refused(err, "shards.p1")
+	t.agree(d)
+}

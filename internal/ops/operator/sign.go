@@ -96,6 +96,9 @@ func (o *Operator) checkOwnPart(d netconf.Configuration, now time.Time) error {
 	if !bytes.Equal(drafted.CA, own.CA) {
 		return fmt.Errorf("position %d has another's root in it: %w", o.Position, errNotOurs)
 	}
+	if o.leavesShardsAsTheyAre(drafted) {
+		own.Shards = drafted.Shards
+	}
 	if wrong := differences(partFacts(o.Position, own), partFacts(o.Position, drafted)); len(wrong) > 0 {
 		return fmt.Errorf("your part is not as you wrote it (%s); run deaddrop-server operator part, and send %s to whoever drafts", wrong[0], PartFile(o.Position))
 	}
@@ -109,6 +112,18 @@ func (o *Operator) checkOwnPart(d netconf.Configuration, now time.Time) error {
 		}
 	}
 	return nil
+}
+
+// leavesShardsAsTheyAre reports whether the inventory names no number of shards, and a part has the newest edition's
+// workers and shards. That edition's number may be another than today's default.
+func (o *Operator) leavesShardsAsTheyAre(p netconf.Position) bool {
+	inv, err := o.Inventory()
+	n, failed := o.Network()
+	if err != nil || failed != nil || inv.Shards != 0 {
+		return false
+	}
+	last := n.Newest().Positions[o.Position-1]
+	return p.Shards == last.Shards && slices.Equal(p.Workers, last.Workers)
 }
 
 // checkHistory returns the number of the edition that d follows.
