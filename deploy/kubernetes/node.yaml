@@ -88,3 +88,4 @@ spec:
   ports:
     - {name: node, port: 7000}
     - {name: datagrams, port: 7000, protocol: UDP} # gateways only
+    - {name: websocket, port: 8443} # gateways and table servers that have one

@@ -27,6 +27,7 @@ spec:
   ingress:
     - ports: [{port: 7000}] # clients and the other positions
     - ports: [{port: 7000, protocol: UDP}] # clients' datagrams
+    - ports: [{port: 8443}] # browsers' WebSockets
     - ports: [{port: 7001}]
       from: [{podSelector: {matchLabels: {role: replica}}}]
     - ports: [{port: 9100}]

@@ -26,8 +26,8 @@ import (
 	"github.com/harborline/deaddrop/internal/host/wsconn"
 )
 
-// maxRequest limits the HTTP request that opens a WebSocket. A browser's takes about 600 bytes, and proxies add to that.
-const maxRequest = 4 << 10
+// maxRequest limits the HTTP request that opens a WebSocket. A browser's takes about 600 bytes, and proxies and cookies add to that.
+const maxRequest = 16 << 10
 
 // Config describes a port. It needs Certificate, Proxies or both.
 type Config struct {
@@ -133,7 +133,10 @@ func upgrade(conn net.Conn, proxied bool) (client netip.Addr, err error) {
 
 // lastAddress returns what the nearest proxy has added to a list. The client can forge all that comes before.
 func lastAddress(list []byte) netip.Addr {
-	last := list[bytes.LastIndexByte(list, ',')+1:]
-	address, _ := netip.ParseAddr(string(bytes.TrimSpace(last)))
+	last := string(bytes.TrimSpace(list[bytes.LastIndexByte(list, ',')+1:]))
+	if host, _, err := net.SplitHostPort(last); err == nil { // some proxies add the port
+		last = host
+	}
+	address, _ := netip.ParseAddr(last)
 	return address.Unmap().WithZone("")
 }

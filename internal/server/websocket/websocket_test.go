@@ -29,6 +29,9 @@ func TestOnlyAProxysLastWordNamesTheClient(t *testing.T) {
 	}{
 		"no proxy":          {"X-Forwarded-For: 192.0.2.1\r\n", false, "invalid IP", "101"},
 		"one address":       {"x-forwarded-for: 2001:db8::1\r\n", true, "2001:db8::1", "101"},
+		"with its port":     {"X-Forwarded-For: 192.0.2.1:4711\r\n", true, "192.0.2.1", "101"},
+		"IPv6 with a port":  {"X-Forwarded-For: [2001:db8::1]:4711\r\n", true, "2001:db8::1", "101"},
+		"large cookies":     {"Cookie: " + strings.Repeat("a", 8000) + "\r\n", false, "invalid IP", "101"},
 		"a forged address":  {"X-Forwarded-For: 192.0.2.1, ::ffff:192.0.2.2\r\n", true, "192.0.2.2", "101"},
 		"a forged header":   {"X-Forwarded-For: 192.0.2.1\r\nX-Forwarded-For: 192.0.2.2\r\n", true, "192.0.2.2", "101"},
 		"no header":         {"", true, "invalid IP", "400"},
