@@ -8,10 +8,10 @@ import (
 	"github.com/harborline/deaddrop/internal/server/rpc/multiplex"
 )
 
-// checkShards refuses a draft whose workers would block each other's calls, now or after the loss of a zone or a machine.
+// checkShards refuses a draft whose workers would spend a round on their calls, now or after the loss of a zone or a machine.
 //
-// From a round's start, a worker has a call open to another for each pair of its own shard and the other's bucket. Those
-// are answered only after the calls for cells, which share their connection, and so must find room on it.
+// In each step a worker makes a call to another for each pair of its own shard and the other's bucket, and a connection
+// carries only so many at once. The rest wait for their turns.
 func checkShards(d netconf.Configuration) error {
 	for i, p := range d.Positions {
 		buckets := d.Positions[min(i+1, len(d.Positions)-1)].Shards

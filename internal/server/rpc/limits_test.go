@@ -3,6 +3,7 @@ package rpc
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"log/slog"
 	"net"
@@ -98,7 +99,7 @@ func TestAnotherPositionsOpenCallsAreLimited(t *testing.T) {
 	peer := listenAsWorker0(t)
 	var open, most atomic.Int64
 	mux := NewMux(1)
-	mux.Handle("/wait", 0, func(ctx context.Context, _ Request) ([]byte, error) {
+	mux.Handle("/wait/{round}", 0, func(ctx context.Context, _ Request) ([]byte, error) {
 		if now := open.Add(1); now >= maxForeignCalls {
 			most.Store(max(now, most.Load()))
 		}
@@ -119,9 +120,9 @@ func TestAnotherPositionsOpenCallsAreLimited(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		for range callsOnEach {
+		for round := range callsOnEach { // calls for one round would have only half of a connection's places
 			calls.Go(func() {
-				_, _, err := conn.send(ctx, Call{Path: "/wait"}.framed(false))
+				_, _, err := conn.send(ctx, Call{Path: fmt.Sprint("/wait/", round)}.framed(false))
 				ended <- err
 			})
 		}

@@ -58,7 +58,7 @@ func (c Call) Allocate(length int64) ([]byte, error) {
 // A Caller is the end of a connection that makes calls. It is safe for concurrent use.
 type Caller struct {
 	out    sender
-	slots  chan struct{} // a semaphore for MaxCalls
+	places places
 	closed chan struct{}
 
 	mu       sync.Mutex
@@ -92,7 +92,8 @@ type openCall struct {
 // sends padding instead, which keeps the server from closing.
 func NewCaller(conn net.Conn, below *Socket, idle time.Duration, keep func() bool) *Caller {
 	conn, below = takeOver(conn, below, true)
-	c := &Caller{slots: make(chan struct{}, MaxCalls), closed: make(chan struct{}), open: map[uint64]*openCall{}, lastSent: time.Now()}
+	c := &Caller{closed: make(chan struct{}), open: map[uint64]*openCall{}, lastSent: time.Now()}
+	c.places = places{held: map[string]int{}, queued: map[string][]*queuedCall{}}
 	c.out = sender{conn: conn, socket: below, fail: c.fail}
 
 	c.mu.Lock()
@@ -110,12 +111,11 @@ func (c *Caller) Call(ctx context.Context, call Call) (status int, body []byte, 
 	if len(call.Path) > maxPath {
 		return 0, nil, errors.New("the path is too long")
 	}
-	select {
-	case c.slots <- struct{}{}:
-		defer func() { <-c.slots }()
-	case <-ctx.Done():
+	kind := kindOf(call.Path)
+	if !c.places.take(ctx, kind, call.OnHeartbeat) {
 		return 0, nil, ctx.Err()
 	}
+	defer c.places.free(kind)
 
 	o, err := c.begin(call)
 	if err != nil {
@@ -273,6 +273,7 @@ func (c *Caller) update(number uint64, change func(*openCall)) {
 }
 
 func (c *Caller) passHeartbeat(upTo uint64) {
+	c.places.passHeartbeat()
 	c.mu.Lock()
 	var covered []uint64
 	for number := range c.open {

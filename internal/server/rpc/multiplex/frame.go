@@ -66,7 +66,7 @@ const (
 
 	maxPath = 256
 
-	// MaxCalls is the most calls that a caller has open on one connection. Further ones wait.
+	// MaxCalls is the most calls that a caller has open on one connection. Further ones wait; see places.go.
 	MaxCalls = 1024
 
 	// BodyTimeout is how long a server waits for each MaxData bytes of a request.
