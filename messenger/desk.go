@@ -24,6 +24,7 @@ func (m *Messenger) loadDesk(set records.Set) {
 		return
 	}
 
+	m.env.Family = m.family
 	m.desk = desk.Load(desk.Config{
 		Network: m.net, Clock: m.clock, Storage: m.writer, Inbox: inbox{m}, Contacts: &m.env, Changed: m.notify,
 		Folder: m.dir, FirstSpoolKey: []byte(m.origin.Salt),
@@ -82,14 +83,14 @@ func (in inbox) Standing(id string) (st desk.Standing) {
 func (in inbox) Restriction(name convo.ID) *contact.Restriction { return in.m.formerRestriction(name) }
 
 func (in inbox) AddRequest(k desk.Knock) {
-	content := in.m.recall(contentOf(k), k.Note, k.Name)
+	content := in.m.recall(in.m.contentOf(k), k)
 	in.m.register(contact.NewRequest(&in.m.env, ID(k.ID), k.Note, k.Posted, k.Paid, tipOfKnock(k), content))
 	in.m.notify()
 }
 
 func (in inbox) ShowTip(k desk.Knock) bool {
 	c := in.Contact(k.ID)
-	return c == nil || c.ShowTip(tipOfKnock(k), contentOf(k))
+	return c == nil || c.ShowTip(tipOfKnock(k), in.m.contentOf(k))
 }
 
 var tipStates = map[knocklog.Kind]TipState{
@@ -100,8 +101,12 @@ func tipOfKnock(k desk.Knock) contact.Tip {
 	return contact.Tip{State: tipStates[k.Kind], Pieces: k.Pieces, Total: k.Total}
 }
 
-func contentOf(k desk.Knock) contact.TipContent {
-	return contact.TipContent{Text: k.Content.Text, Secret: k.Content.Secret, Continues: k.Continues, Earlier: k.Earlier}
+func (m *Messenger) contentOf(k desk.Knock) contact.TipContent {
+	content := contact.TipContent{Text: k.Content.Text, Secret: k.Content.Secret, Continues: k.Continues, Earlier: k.Earlier}
+	if claim := k.Content.Continues; claim.Earlier != "" {
+		content.Family = m.family(ID(k.ID), k.Continues, claim)
+	}
+	return content
 }
 
 // pruneKnocks erases what an action of the user has made unnecessary in a desk's log, and gives away any row that it has freed.

@@ -4,7 +4,7 @@ package messenger
 // which starts a conversation that claims to continue the old one. We call such a conversation an heir.
 //
 // An heir copies its readers when it appears, or when its claim arrives, from the earlier conversation or from what was
-// kept at that one's removal. An heir that has no record does so again at every start. So it is saved before
+// kept at that one's removal. The source's other conversations may narrow those (family.go). An heir that has no record does so again at every start. So it is saved before
 // whatever it copied from is changed.
 
 import (
@@ -12,6 +12,7 @@ import (
 	"slices"
 
 	"github.com/harborline/deaddrop/internal/device/contact"
+	"github.com/harborline/deaddrop/internal/device/desk"
 	"github.com/harborline/deaddrop/internal/protocol/convo"
 )
 
@@ -26,6 +27,7 @@ const (
 type formerSource struct {
 	ID ID // the localID of its conversation
 	contact.Restriction
+	Continues, Family ID `json:",omitzero"` // as in its snapshot
 }
 
 func (m *Messenger) formerSources() []formerSource {
@@ -62,7 +64,7 @@ func (m *Messenger) restrictionsAfter(gone []*contact.Contact) []formerSource {
 		if s.Restricted {
 			old := inbox{m}.Contact(string(s.Continues))
 			follows := s.Note != nil && old != nil && s.FollowsReadersOf(old.Now())
-			kept = append(kept, formerSource{id, contact.Restriction{Readers: s.Readers, Own: !follows}})
+			kept = append(kept, formerSource{id, contact.Restriction{Readers: s.Readers, Own: !follows}, s.Continues, s.Family})
 		}
 	}
 	return kept[max(0, len(kept)-maxFormerSources):]
@@ -79,16 +81,19 @@ func (m *Messenger) sourceOf(s *contact.Snapshot) (name convo.ID) {
 }
 
 // recall adds to a new request what the desk knows from an earlier one of the same source.
-func (m *Messenger) recall(content contact.TipContent, note convo.Note, name convo.ID) contact.TipContent {
-	content.Former = m.formerRestriction(name)
-	knocker := m.knocker(note)
+func (m *Messenger) recall(content contact.TipContent, k desk.Knock) contact.TipContent {
+	content.Former = m.formerRestriction(k.Name)
+	content.Family.ID = cmp.Or(content.Family.ID, m.formerFamily(k.Name))
+	knocker := m.knocker(k.Note)
 	for _, c := range m.all() {
 		if !slices.Contains(c.Now().Declined, knocker) {
 			continue
 		}
 		old := *c.Now()
+		content.Family = m.family(ID(k.ID), c.ID(), convo.Claim{})
 		if content.Former != nil && content.Former.Own {
 			old.Restricted = false // they were chosen when the claim was known, so they stand
+			content.Family.Readers = nil
 		} else {
 			content.Former = nil // it goes on following, through any change that it has missed
 		}
@@ -104,6 +109,10 @@ func (m *Messenger) knocker(note convo.Note) ID { return m.localID(convo.ID(note
 // passOnReaders gives a conversation's new readers to the requests that have followed its old ones, and to their heirs
 // in turn, as far as the caller could have restricted each by itself. The other heirs keep what they have.
 func (m *Messenger) passOnReaders(id ID, before *contact.Snapshot, readers []string) error {
+	if err := m.saveRelatives(id); err != nil {
+		return err
+	}
+
 	var following []*contact.Contact
 	contacts := m.all()
 	for changed := []ID{id}; len(changed) > 0; changed = changed[1:] {

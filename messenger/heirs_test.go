@@ -1,6 +1,7 @@
 package messenger
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -75,6 +76,7 @@ func TestNoJournalistIsNamedLikeTheOwner(t *testing.T) {
 type modelled struct {
 	atSource, atDesk ID // the first is empty for an invitation, and the second after a removal
 	earlier          *modelled
+	first            ID // at the source, of the conversation that it descends from, if any
 	request          bool
 	readers          []string
 	chosen           bool // its readers are not just those of the earlier one
@@ -188,12 +190,34 @@ func (h *newsroomHistory) step() {
 	case c.atSource != "" && len(h.model) < 7:
 		next, err := h.source.Reconnect(c.atSource, must(h.desk.Card()))
 		did("gets a reconnection from", true, err)
-		h.arrive(&modelled{atSource: next, readers: c.readers}, c)
+		h.arrive(h.heirOf(c, next), c)
 	case roll == 19 && len(h.model) < 9:
 		id, err := view.Invite("")
 		did("invites, and picks", true, err)
 		h.model = append(h.model, &modelled{atDesk: id, assignee: who})
 	}
+}
+
+// heirOf returns a new reconnection. It is hidden from whoever is kept out of the conversation that it continues,
+// or out of any other of that source that this one does not descend from.
+func (h *newsroomHistory) heirOf(c *modelled, atSource ID) *modelled {
+	heir := &modelled{atSource: atSource, readers: c.readers, first: cmp.Or(c.first, c.atSource)}
+	descends := map[*modelled]bool{}
+	for at := c; at != nil && (at.atDesk != "" || at.readers != nil); at = at.earlier {
+		descends[at] = true
+	}
+
+	for _, other := range h.model {
+		if cmp.Or(other.first, other.atSource) != heir.first || descends[other] || other.readers == nil || (other.request && !other.chosen) {
+			continue
+		}
+		readers := slices.DeleteFunc(slices.Clone(other.readers), func(name string) bool {
+			return heir.readers != nil && !slices.Contains(heir.readers, name)
+		})
+		heir.chosen = heir.chosen || heir.readers == nil || len(readers) < len(heir.readers)
+		heir.readers = readers
+	}
+	return heir
 }
 
 // restrict gives new readers to a conversation and the requests that follow it.
@@ -305,11 +329,7 @@ func TestADeclinedReconnectionStillFollowsItsConversation(t *testing.T) {
 	}
 }
 
-func TestBugARestrictedReconnectionCoversTheNextOne(t *testing.T) {
-	effort.SkipUnlessFull(t)
-	if knownbug.Fails(t, "Ben sees the request") {
-		return
-	}
+func TestARestrictedReconnectionCoversTheNextOne(t *testing.T) {
 	withRestrictedSource(t, func(h *newsroomHistory, first *modelled) {
 		second := h.reconnect(first)
 		check(h.desk.SetReaders(second.atDesk, []string{"Ana"}))
@@ -318,11 +338,7 @@ func TestBugARestrictedReconnectionCoversTheNextOne(t *testing.T) {
 	})
 }
 
-func TestBugARestrictionOutlastsAReconnectionThatTheDeskHasLost(t *testing.T) {
-	effort.SkipUnlessFull(t)
-	if knownbug.Fails(t, "Ben sees the request") {
-		return
-	}
+func TestARestrictionOutlastsAReconnectionThatTheDeskHasLost(t *testing.T) {
 	withRestrictedSource(t, func(h *newsroomHistory, first *modelled) {
 		card := must(h.desk.Card())
 		check(h.desk.Close())
@@ -356,6 +372,21 @@ func TestBugARestrictionOutlastsTheRestoreOfAnEarlierBackup(t *testing.T) {
 		must(restored.AddJournalist("Ben"))
 		if len(restored.As("Ben").Contacts()) > 0 {
 			h.Error("Ben sees the conversation")
+		}
+	})
+}
+
+func TestARestrictionCoversItsFamilyAfterARemovalAndARestart(t *testing.T) {
+	withRestrictedSource(t, func(h *newsroomHistory, first *modelled) {
+		third := h.reconnect(h.reconnect(first))
+		check(h.desk.SetReaders(third.atDesk, []string{"Ana"}))
+		check(h.desk.SetReaders(first.atDesk, nil))
+		check(h.desk.Remove(third.atDesk))
+		h.desk.reopen().start()
+
+		fourth := h.reconnect(first)
+		if _, err := h.desk.reopen().As("Ben").Contact(fourth.atDesk); err == nil {
+			h.Error("Ben sees the request after a restart")
 		}
 	})
 }

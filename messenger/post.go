@@ -229,7 +229,7 @@ func (m *Messenger) Reconnect(id ID, card string) (ID, error) {
 	if _, err := m.ReconnectCost(); err != nil {
 		return "", err
 	}
-	talk, err := convo.KnockToContinue(m.net, card, m.pack(reconnectText), old.Talk.ID(), m.clock.Round())
+	talk, err := convo.KnockToContinue(m.net, card, m.pack(reconnectText), old.Talk, m.clock.Round())
 	if err != nil {
 		return "", err
 	}

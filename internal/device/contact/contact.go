@@ -59,6 +59,8 @@ type Env struct {
 	Lineless bool
 	// Find is set at a desk. It returns the ID of a conversation, or none, and its snapshot if it is a contact or a request.
 	Find func(convo.ID) (ID, *Snapshot)
+	// Family is set at a desk too. It looks up a contact's claim, for which Find has given the ID earlier.
+	Family func(claimant, earlier ID, claim convo.Claim) Family
 
 	publishing atomic.Pointer[Publishing]
 }
@@ -123,6 +125,8 @@ type Snapshot struct {
 	ChoseLifetime time.Duration `json:",omitzero"`
 	// Continues is the conversation that its source claims to continue.
 	Continues ID `json:",omitzero"`
+	// Family is the first conversation that its source is known, or claims, to have had with this desk.
+	Family ID `json:",omitzero"`
 	// Declined are the latest requests that claimed to continue this conversation and were removed. A repeated knock
 	// carries no tip, and so no claim. It is never changed, only replaced.
 	Declined []ID   `json:",omitzero"`

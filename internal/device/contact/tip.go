@@ -41,8 +41,15 @@ type TipContent struct {
 	Secret    convo.TipSecret
 	Continues ID
 	Earlier   *Snapshot // that conversation, or at least its readers, if the desk has them
+	Family    Family
 	// Former is the restriction that this same source had when it was last removed, if any.
 	Former *Restriction
+}
+
+// A Family is what a desk knows of a source's other conversations, apart from those that a request descends from.
+type Family struct {
+	ID      ID
+	Readers [][]string // of each that is restricted
 }
 
 // A Restriction is the readers of a source that has been removed.
@@ -90,6 +97,7 @@ func (s *Snapshot) showTip(tip Tip, content TipContent) {
 	s.Unsaved = true
 	s.Tip = tip
 	s.continueFrom(content.Continues, content.Earlier)
+	s.join(content.Family)
 	if old := content.Earlier; old != nil && old.Talk != nil {
 		s.EarlierLifetime = old.Talk.LifetimeChoice()
 	}
@@ -118,6 +126,20 @@ func (s *Snapshot) continueFrom(id ID, old *Snapshot) {
 	}
 }
 
+// join keeps out whoever may not read one of the source's other conversations. That may leave only the owner.
+func (s *Snapshot) join(f Family) {
+	s.Family = cmp.Or(f.ID, s.Family)
+	for _, readers := range f.Readers {
+		other := Snapshot{Restricted: true, Readers: readers}
+		if s.Restricted {
+			readers = slices.DeleteFunc(slices.Clone(s.Readers), func(name string) bool { return !other.ReadableBy(name) })
+		}
+		s.OwnReaders = s.OwnReaders || !s.Restricted || len(readers) < len(s.Readers)
+		s.Restricted = true
+		s.Readers = readers
+	}
+}
+
 // FollowsReadersOf reports whether a request has the readers of the conversation that it continues, and only for that reason.
 func (s *Snapshot) FollowsReadersOf(old *Snapshot) bool {
 	return !s.OwnReaders && s.Restricted == old.Restricted && slices.Equal(s.Readers, old.Readers)
@@ -125,9 +147,10 @@ func (s *Snapshot) FollowsReadersOf(old *Snapshot) bool {
 
 // takeClaim is continueFrom for a claim that has come by another way than the tip. Only the first counts, so that a
 // repeat undoes no later choice of readers.
-func (c *Contact) takeClaim(s *Snapshot, earlier convo.ID) {
-	if earlier != "" && s.Continues == "" && c.env.Find != nil && (s.Accepted || s.Note != nil) {
-		s.continueFrom(c.env.Find(earlier))
+func (c *Contact) takeClaim(s *Snapshot, claim convo.Claim) {
+	if claim.Earlier != "" && s.Continues == "" && c.env.Find != nil && (s.Accepted || s.Note != nil) {
+		s.continueFrom(c.env.Find(claim.Earlier))
+		s.join(c.env.Family(c.id, s.Continues, claim))
 	}
 }
 
@@ -186,8 +209,8 @@ func (s *Snapshot) Reconnecting() bool {
 	return s.Continues != "" && s.Talk != nil && s.Talk.TipUnreadable()
 }
 
-// Continuable says why a source cannot reconnect from this conversation, if it cannot. A claim names only
-// one conversation, so the desk must be able to learn which one that continues in turn.
+// Continuable says why a source cannot reconnect from this conversation, if it cannot. A desk of an earlier
+// release reads only a claim's first ID, so it must be able to learn which conversation that one continues in turn.
 func (s *Snapshot) Continuable() error {
 	if err := s.Usable(); err != nil || !s.Reconnecting() {
 		return err

@@ -94,7 +94,7 @@ func (d *Desk) loggedClaim(id string) convo.ID {
 		return ""
 	}
 	content, _ := (*convo.TextKey)(&k.Key).Content(k.Pieces) // a damaged tip claims nothing
-	return content.Continues
+	return content.Continues.Earlier
 }
 
 // maxWaiting is how many of one source's posts and additions wait in the log while its contact has no room. A source

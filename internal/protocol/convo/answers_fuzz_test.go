@@ -168,7 +168,7 @@ func FuzzTipTrailers(f *testing.F) {
 		var key TextKey
 		plain := slices.Concat(binary.BigEndian.AppendUint16(nil, uint16(len(tipText))), []byte(tipText), trailer)
 		got, err := key.open(sealOnce(nil, key, plain, nil))
-		if err != nil || got.Text != tipText || !safe(got.Item) || (got.Continues != "" && len(got.Continues) != 2*rawIDSize) {
+		if err != nil || got.Text != tipText || !safe(got.Item) || (got.Continues != Claim{} && len(got.Continues.Earlier) != 2*rawIDSize) {
 			t.Fatalf("got %+v, %v", got, err)
 		}
 	})

@@ -259,11 +259,11 @@ func TestASourceWhoseKeysAreGoneIsAdvisedToReconnect(t *testing.T) {
 	}
 
 	desk, card := sharedDesk()
-	l := &tipLine{desk: desk, source: must(KnockToContinue(net, card, []byte(tipText), w.source.c.ID(), firstRound)), round: firstRound}
+	l := &tipLine{desk: desk, source: must(KnockToContinue(net, card, []byte(tipText), w.source.c, firstRound)), round: firstRound}
 	tipKey, pieces := l.post().found()
 	key := must(desk.OpenTip(&tipKey, firstRound, pieces))
 	cost, _, _ := ContinuationKnocks([]byte(tipText))
-	if got := must(key.Content(pieces)); got.Continues != w.desk.c.ID() || got.Text != tipText || l.source.ID() == got.Continues || l.knocks != cost {
+	if got := must(key.Content(pieces)); got.Continues != (Claim{Earlier: w.desk.c.ID()}) || got.Text != tipText || l.source.ID() == got.Continues.Earlier || l.knocks != cost {
 		t.Errorf("the new tip is %+v, and took %d boxes for %d", got, l.knocks, cost)
 	}
 }
@@ -379,5 +379,25 @@ func TestNothingIsAddedToATipWhoseKnockIsOnNoBoard(t *testing.T) {
 	w.readNext()
 	if left := w.source.c.Pending(); len(left) > 0 {
 		t.Errorf("the desk has not confirmed %+v", left)
+	}
+}
+
+func TestEveryLaterReconnectionAlsoNamesTheFirstConversation(t *testing.T) {
+	_, card := sharedDesk()
+	first := tipped(t).source.c
+	earlier := first
+	for i := range 3 {
+		want := Claim{Earlier: earlier.ID()}
+		if i > 0 {
+			want.First = first.ID()
+		}
+		next := must(KnockToContinue(net, card, []byte(tipText), earlier, firstRound))
+		post, _ := decodePost(append((&postContent{continues: next.s.Out.Continues}).encode(), bytes.Repeat([]byte{1}, rawIDSize)...))
+		for way, data := range map[string][]byte{"tip": next.s.Meeting.TipTrailer[1:], "line": next.s.Out.Continues, "post": post.continues} {
+			if got := claimOf(data); got != want {
+				t.Errorf("the %s of reconnection %d claims %v, and not %v", way, i, got, want)
+			}
+		}
+		earlier = next
 	}
 }

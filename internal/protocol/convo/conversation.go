@@ -322,8 +322,8 @@ type Events struct {
 
 	File FileEvents
 
-	// Continues is the conversation that the partner claims to continue. It comes no later than the first item.
-	Continues ID
+	// Continues is what the partner claims to continue. It comes no later than the first item.
+	Continues Claim
 
 	// Heard says that a row or a post of the partner's has opened.
 	Heard bool

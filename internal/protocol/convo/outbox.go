@@ -190,7 +190,7 @@ type outbox struct {
 
 	OwnQuery bool `json:",omitzero"` // the latest query is from askAboutOffLine, and not from the caller
 
-	// Continues is the ID of the conversation that a source claims to continue. It enters Window whenever the
+	// Continues is a source's Claim, as it is sent. It enters Window whenever the
 	// setting is due, and so before any record. It is never changed.
 	Continues []byte `json:",omitzero"`
 }

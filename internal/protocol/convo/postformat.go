@@ -28,7 +28,7 @@ const (
 	postHeaderSize = postNumberSize + 2
 	postDataSize   = TipPieceSize - postHeaderSize
 
-	maxPostContent = 1 + (1 + maxEntries*idSize) + 8 + (1 + namedDelivered*idSize) + settingSize + (idSize + 8 + 2 + MaxPostBody) + rawIDSize
+	maxPostContent = 1 + (1 + maxEntries*idSize) + 8 + (1 + namedDelivered*idSize) + settingSize + (idSize + 8 + 2 + MaxPostBody) + maxClaimSize
 
 	// MaxPostPieces is how many pieces the longest post has.
 	MaxPostPieces = (maxPostContent + postDataSize - 1) / postDataSize
@@ -42,6 +42,7 @@ const (
 	postRecord
 	postRenewal
 	postContinues
+	postFirst // the claim has its second ID
 )
 
 // A postContent always has the first two fields, which are about the newest row that the source has opened.
@@ -64,7 +65,7 @@ type postContent struct {
 
 func (p *postContent) encode() []byte {
 	var flags uint8
-	for i, set := range []bool{p.unopened, p.lacking != nil, p.setting != nil, p.id != nil, p.renewal != nil, p.continues != nil} {
+	for i, set := range []bool{p.unopened, p.lacking != nil, p.setting != nil, p.id != nil, p.renewal != nil, p.continues != nil, len(p.continues) > rawIDSize} {
 		if set {
 			flags |= 1 << i
 		}
@@ -110,7 +111,11 @@ func decodePost(s cryptobyte.String) (p postContent, ok bool) {
 		ok = ok && s.ReadBytes(&p.renewal, renewalSize)
 	}
 	if flags&postContinues != 0 {
-		ok = ok && s.ReadBytes(&p.continues, rawIDSize)
+		size := rawIDSize
+		if flags&postFirst != 0 {
+			size = maxClaimSize
+		}
+		ok = ok && s.ReadBytes(&p.continues, size)
 	}
 	return p, ok
 }

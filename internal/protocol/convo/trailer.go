@@ -17,13 +17,29 @@ const (
 	trailerNone      = iota
 	trailerFirst     // the source keeps the tip's secret
 	trailerAddition  // a record's ID and lifetime follow, and then the claim of trailerContinues, if the source made one
-	trailerContinues // like trailerFirst, and the ID of an earlier conversation follows
+	trailerContinues // like trailerFirst, and a Claim follows
 )
 
 const rawIDSize = 16
 
-// claimOf reads the ID of the conversation that a source claims to continue. Zeros, or too few bytes, are no claim.
-func claimOf(data []byte) ID {
+// A Claim says which conversations a source has had with this desk. Anyone with an old copy of either store can make one.
+type Claim struct {
+	Earlier ID // the one that it continues; empty if there is no claim
+	First   ID // the one from which Earlier descends in turn, in case the desk lacks Earlier; empty if there is none
+}
+
+const maxClaimSize = 2 * rawIDSize
+
+// claimOf reads a claim. Earlier releases send, and read, only its first ID.
+func claimOf(data []byte) Claim {
+	if idOf(data) == "" {
+		return Claim{}
+	}
+	return Claim{Earlier: idOf(data), First: idOf(data[rawIDSize:])}
+}
+
+// idOf reads a conversation's ID. Zeros, or too few bytes, are none.
+func idOf(data []byte) ID {
 	if len(data) < rawIDSize || [rawIDSize]byte(data) == [rawIDSize]byte{} {
 		return ""
 	}
@@ -75,11 +91,9 @@ func (k *TextKey) secret() TipSecret { return derive(k[:], nil, "table tip") }
 // A TipContent is all that a tip says.
 type TipContent struct {
 	Item
-	Secret TipSecret // for UseTipSecret
-	Record RecordID  // for TakeAddition, if the tip is an addition
-	// Continues is the conversation that the source claims to have had. Anyone with an old
-	// copy of either store can claim that.
-	Continues ID
+	Secret    TipSecret // for UseTipSecret
+	Record    RecordID  // for TakeAddition, if the tip is an addition
+	Continues Claim
 }
 
 // readTrailer ignores a trailer that is unknown or cut short.
@@ -118,21 +132,28 @@ func (c *Conversation) UseTipSecret(t TipSecret) {
 
 // ContinuationKnocks is TipKnocks for KnockToContinue.
 func ContinuationKnocks(packed []byte) (usual, most int, err error) {
-	return tipPlain{packed: packed, trailer: make([]byte, 1+rawIDSize)}.knocks()
+	return tipPlain{packed: packed, trailer: make([]byte, 1+maxClaimSize)}.knocks()
 }
 
 // KnockToContinue is like KnockWithTip, but the tip claims to continue an earlier conversation with that desk. The
 // two share nothing else. The desk may miss the tip, so the line, additions and posts repeat the claim.
-func KnockToContinue(n Network, card string, packed []byte, old ID, round uint64) (*Conversation, error) {
-	trailer, err := hex.AppendDecode([]byte{trailerContinues}, []byte(old))
-	if err != nil || len(trailer) != 1+rawIDSize {
+func KnockToContinue(n Network, card string, packed []byte, old *Conversation, round uint64) (*Conversation, error) {
+	claim, err := hex.DecodeString(string(old.ID()))
+	if err != nil || len(claim) != rawIDSize {
 		return nil, errors.New("the earlier conversation's ID is damaged")
 	}
+	if before := old.s.Out.Continues; len(before) >= rawIDSize {
+		claim = append(claim, before[len(before)-rawIDSize:]...)
+	}
+
+	trailer := make([]byte, 1+maxClaimSize) // so that every reconnection costs the same
+	trailer[0] = trailerContinues
+	copy(trailer[1:], claim)
 	c, err := knockWithTip(n, card, tipPlain{packed: packed, trailer: trailer}, round)
 	if err != nil {
 		return nil, err
 	}
-	c.s.Out.Continues = trailer[1:]
+	c.s.Out.Continues = claim
 	c.s.refill()
 	return c, nil
 }
