@@ -1,17 +1,17 @@
 # Bug 956: A restricted source that reconnected twice was shown to every journalist
 
-**Open in part.** It still happens if the first reconnection was posted, and the desk has lost it or has yet to read it. A desk loses it if it is off for longer than boards are kept, or is later restored from an older backup. Only a test in simulated time has shown that, for boards that were skipped.
+**Fixed.** Both the source and the desk must be upgraded. A source of an earlier release still names only one conversation.
 
 **Found by** an independent tester, a model.
 
-**How it showed.** A restricted source reconnected, and reconnected again from the new contact before that had been posted. With one line, the second parked the first. The desk showed the second to everybody.
+**How it showed.** A restricted source reconnected, and reconnected again from the new contact before that had been posted. With one line, the second parked the first. The desk showed the second to everybody. The same happened if the desk had lost the first reconnection, because it was off for too long or was restored.
 
-**Cause.** A claim names only one conversation, and the desk had never heard of that one.
+**Cause.** A claim named only one conversation, and the desk had never heard of that one.
 
-**Fix.** A source cannot reconnect from a reconnection until it has posted that one's tip, just as it can send nothing else there.
+**Fix.** A source cannot reconnect from a reconnection until it has posted that one's tip. A claim now also names the source's first conversation, after the bytes that earlier releases read. The desk groups conversations by that ID, and applies the rule of [bug 958](bug-958-a-second-reconnection-is-unrestricted.md). If it lacks the conversation that is continued, every restriction in the group counts.
 
-Naming the first conversation instead would lose any restriction that the desk has set on the second. The rest needs a claim that names both, which changes the protocol.
+Naming only the first conversation would lose a restriction that was set on the second. Naming every ancestor has no bound, and the line's piece holds four IDs.
 
-**Tests.** `messenger.TestAnUnpostedReconnectionCannotBeContinued` fails without the fix. Expected to fail: `TestBugARestrictionOutlastsAReconnectionThatTheDeskHasLost`.
+**Tests.** `messenger.TestAnUnpostedReconnectionCannotBeContinued`, `TestARestrictionOutlastsAReconnectionThatTheDeskHasLost`, which was an expected failure, and `convo.TestEveryLaterReconnectionAlsoNamesTheFirstConversation`.
 
-**Cost.** Such a source must finish its reconnection, or remove it and start again from the earlier conversation.
+**Cost.** A source must finish its reconnection before the next. A later claim takes 16 more bytes of a post or an addition. Whoever seizes either store can link the first conversation with the latest, even if those in between were removed.
