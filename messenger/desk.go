@@ -26,7 +26,7 @@ func (m *Messenger) loadDesk(set records.Set) {
 
 	m.env.Family = m.family
 	m.desk = desk.Load(desk.Config{
-		Network: m.net, Clock: m.clock, Storage: m.writer, Inbox: inbox{m}, Contacts: &m.env, Changed: m.notify,
+		Network: m.net, Clock: m.clock, Storage: m.writer, Inbox: inbox{m}, Contacts: &m.env, Changed: m.notify, Restored: m.markRestored,
 		Folder: m.dir, FirstSpoolKey: []byte(m.origin.Salt),
 	}, set)
 	if m.desk == nil {
@@ -37,6 +37,18 @@ func (m *Messenger) loadDesk(set records.Set) {
 	// Declining is how the user frees room in a full store, so it must need none.
 	m.store.Reserve(settingsRecord, maxRemoved*removedSize+records.Spare)
 	m.store.KeepSlack()
+}
+
+// markRestored is desk.Config.Restored.
+func (m *Messenger) markRestored(pace func()) error {
+	defer m.notify()
+	for _, c := range m.all() {
+		pace()
+		if err := c.MarkRestored(); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // An inbox is the list of contacts as a desk.Inbox.

@@ -215,6 +215,9 @@ func (m *Messenger) readers() []*contact.Contact {
 // got makes the same writes after every good read.
 func (t *tableReader) got(r lookup.Result) {
 	t.warnOfFailure(r.Err)
+	if t.desk != nil {
+		t.desk.NoteRead(r.Heads)
+	}
 	if r.Err != nil {
 		return
 	}

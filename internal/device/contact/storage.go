@@ -254,16 +254,36 @@ func DropExpired(set records.Set, c *clock.Clock) (hidden int) {
 func MarkRestored(set records.Set, revokes bool) {
 	for name := range set {
 		var s Snapshot
-		if strings.HasPrefix(name, contactPrefix) && set.Decode(name, &s) && s.Talk != nil && s.State() != Expired {
-			s.Notice.FromBackup = true
-			s.Unheard = true
-			s.NoteRestore()
-			s.Talk.AnnounceRestore()
-			s.Talk.HoldAll()
+		if strings.HasPrefix(name, contactPrefix) && set.Decode(name, &s) && s.markRestored() {
 			if revokes {
 				s.WithdrawInvitation()
 			}
 			set[name] = records.Encode(s)
 		}
 	}
+}
+
+// MarkRestored does the same for one contact of an open store, which has turned out to be an old copy.
+func (c *Contact) MarkRestored() error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.removed || c.Now().Talk == nil {
+		return nil
+	}
+	return c.updatePadded(PaddedSize, func(s *Snapshot) error {
+		s.markRestored()
+		return nil
+	})
+}
+
+func (s *Snapshot) markRestored() (changed bool) {
+	if s.Talk == nil || s.State() == Expired {
+		return false
+	}
+	s.Notice.FromBackup = true
+	s.Unheard = true
+	s.NoteRestore()
+	s.Talk.AnnounceRestore()
+	s.Talk.HoldAll()
+	return true
 }

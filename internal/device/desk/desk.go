@@ -52,7 +52,9 @@ type Config struct {
 	Inbox    Inbox
 	Contacts *contact.Env // that of the Inbox's contacts
 	Changed  func()       // is called when a status or a tip may have changed
-	Folder   string       // of the spool
+	// Restored makes every conversation act as if it came from a backup. It calls pace before each write.
+	Restored func(pace func()) error
+	Folder   string // of the spool
 
 	FirstSpoolKey []byte // the spool's key until ChangeSpoolKey
 }
@@ -104,6 +106,8 @@ type Desk struct {
 	posts     atomic.Pointer[shownPosts]
 	published atomic.Pointer[published] // as saved
 	loadedAt  time.Time                 // for its monotonic reading
+	served    atomic.Uint64             // the issue of the desk's block in the latest read of the table
+	looked    chan struct{}             // holds a token once a read has ended
 	assigning sync.Mutex                // held by assignRows
 
 	spoolKeys       *spool.Keys

@@ -35,6 +35,7 @@ type published struct {
 	Offers     convo.Offers
 	Unsent     bool `json:",omitzero"` // no part of the block of Built has left this machine
 	Restored   bool `json:",omitzero"` // the store comes from a backup, and has built no block since
+	Skipped    span `json:",omitzero"` // the rounds between Built and the issue that this store built before; see putback.go
 }
 
 // MarkRestored changes the records of a backup.
@@ -44,9 +45,14 @@ func MarkRestored(set records.Set) {
 	}
 	var p published
 	set.Decode(publishedRecord, &p)
+	set[publishedRecord] = records.Encode(p.restored())
+}
+
+func (p published) restored() published {
 	p.Restored = true
 	p.Unsent = false
-	set[publishedRecord] = records.Encode(p)
+	p.Skipped = span{}
+	return p
 }
 
 func (d *Desk) loadPublished(set records.Set) {
@@ -54,6 +60,7 @@ func (d *Desk) loadPublished(set records.Set) {
 	set.Decode(publishedRecord, p) // if it is lost, some renewals fail, and their sources repeat them
 	d.published.Store(p)
 	d.loadedAt = time.Now()
+	d.looked = make(chan struct{}, 1)
 }
 
 // lastBuilt allows for the original of a restored store. That may have built every block that was due before this one
@@ -144,12 +151,15 @@ func (d *Desk) assignRows(rows int) []*contact.Contact {
 func (d *Desk) Publish(ctx context.Context, slots quiet.Slots, servers *lookup.Client) {
 	n := d.Network.Configuration()
 	now := d.Clock.Now()
+	d.awaitFirstRead(ctx)
+	d.noticePutBack(func() { slots.Await(ctx) })
 	d.publishAfterRestart(ctx, slots, servers)
 	for ctx.Err() == nil {
 		times := table.TimetableOf(n)
 		issue := nextBuild(times, now)
 		sleep.Until(ctx, d.Clock.Now, times.Build(issue), n.Period) // no longer, because the edition may change
 		slots.Await(ctx)
+		d.noticePutBack(func() { slots.Await(ctx) })
 		d.AssignRows()
 
 		now = d.Clock.Now()
@@ -259,10 +269,16 @@ func (d *Desk) Build(issue uint64, rows int, pace func()) (*table.Block, error) 
 	if built == issue && !p.Unsent {
 		return nil, errors.New("this store, or the one that it was restored from, has built the block already")
 	}
+	if d.wasPutBack() {
+		return nil, errors.New("this store has been put back from an older copy, and its conversations could not be saved since")
+	}
 	b := convo.Build{Issue: issue}
 	shown := d.posts.Load()
 	b.Offers, _ = p.Offers.For(issue, d.savedThrough())
 	p.Offers = b.Offers
+	if !p.Restored && p.Built < issue {
+		p.Skipped = span{p.Built + 1, issue - 1}
+	}
 	p.Built = issue
 	p.Unsent = true
 	p.Restored = false
