@@ -29,6 +29,9 @@ const (
 	namedEarlier = remembered - namedStored
 	// namedDelivered is how many of its delivered records a side checks against its partner's store.
 	namedDelivered = 16
+	// trailLength is how many a source checks against a row that names the earlier records too. A desk may have stored
+	// namedStored others after a record by the time that is delivered, and maxUnconfirmed more that are not delivered yet.
+	trailLength = remembered - namedStored - maxUnconfirmed
 
 	settingSize   = 4 + 8
 	entryRoom     = rowBodySize - (8 + 8 + settingSize + 2 + 2 + 4*maxGenerations + offerSize) - (1 + 2*namedStored*idSize) - 2*(1+namedDelivered*idSize) - 1

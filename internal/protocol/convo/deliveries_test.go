@@ -168,19 +168,40 @@ func TestARestoreIsReportedAtOnceAndNeverAgain(t *testing.T) {
 	}
 }
 
-// The desk's folder is put back by hand. It finds the last day's posts on the boards again, and those are all that the source checks.
-func TestBugALostPostIsNoticedAlthoughTheDeskFindsAllLaterOnesAgain(t *testing.T) {
-	if knownbug.Fails(t, `marked as missing are \[\]`) {
-		return
-	}
+// loseBeforeLaterPosts puts the desk's folder back by hand. It finds the later posts on the last day's boards again.
+func loseBeforeLaterPosts(t *testing.T, later int) {
 	w := answeredTip(t)
 	old := w.desk.backup()
 	lost := w.deliverOffLine(w.source)
 	w.round += 2 * day
-	for range namedDelivered {
+	for range later {
 		w.deliverOffLine(w.source)
 	}
 	w.restore(w.desk, old, false)
 	w.readNext()
 	w.wantMissing(w.source, lost)
+}
+
+func TestALostPostIsNoticedAlthoughTheDeskFindsAllLaterOnesAgain(t *testing.T) {
+	loseBeforeLaterPosts(t, namedDelivered)
+	loseBeforeLaterPosts(t, trailLength-2)
+}
+
+func TestBugALostPostIsNoticedAfterAnyNumberOfLaterOnes(t *testing.T) {
+	if knownbug.Fails(t, `marked as missing are \[\]`) {
+		return
+	}
+	loseBeforeLaterPosts(t, trailLength)
+}
+
+func TestALongTalkOffTheLineDoubtsNothing(t *testing.T) {
+	w := answeredTip(t)
+	for range 12 {
+		for range maxUnconfirmed - 1 {
+			w.post(Post{Item: w.say(w.source, 1)})
+		}
+		w.postAndCancel(namedDelivered)
+		w.readNext()
+	}
+	w.wantMissing(w.source)
 }

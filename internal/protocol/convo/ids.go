@@ -153,17 +153,21 @@ type deliveries struct {
 	More    bool   `json:",omitzero"` // there were earlier ones
 	Doubted idList `json:",omitzero"` // the latest that it has lost
 
+	// Trail is like IDs, but has trailLength places.
+	Trail idList `json:",omitzero"`
+
 	// OffLine are the latest that a row or a post has delivered, until the line has asked about them.
 	OffLine     idList `json:",omitzero"`
 	MoreOffLine bool   `json:",omitzero"` // there were earlier ones
 }
 
 func (d *deliveries) valid() bool {
-	return d.IDs.valid(2*namedDelivered) && d.Doubted.valid(namedDelivered) && d.OffLine.valid(MaxQuery)
+	return d.IDs.valid(2*namedDelivered) && d.Doubted.valid(namedDelivered) && d.OffLine.valid(MaxQuery) && d.Trail.valid(trailLength)
 }
 
 func (d *deliveries) add(id []byte, round uint64) {
 	d.keep(d.IDs.with(id))
+	d.Trail = d.Trail.with(id).last(trailLength)
 	d.Doubted = d.Doubted.without(idList(id).has) // a restored side can deliver it again
 	d.By = max(d.By, round)
 }
@@ -177,7 +181,10 @@ func (d *deliveries) addOffLine(id []byte) {
 var noID = idList(make([]byte, idSize))
 
 // addCancelled takes a post that the desk may store, and so name in place of an earlier record.
-func (d *deliveries) addCancelled() { d.keep(slices.Concat(d.IDs, noID)) }
+func (d *deliveries) addCancelled() {
+	d.keep(slices.Concat(d.IDs, noID))
+	d.Trail = slices.Concat(d.Trail, noID).last(trailLength)
+}
 
 // keep takes the last namedDelivered records of a list, and the cancelled posts that have one of its last places.
 func (d *deliveries) keep(ids idList) {
@@ -194,6 +201,7 @@ func (d *deliveries) check(body *rowBody, events *Events) {
 	if body.namesEarlier || body.stored.count() < namedStored {
 		all := slices.Concat(d.OffLine.without(d.IDs.has), d.IDs.without(noID.has))
 		d.doubt(all.without(named.has), events)
+		d.checkTrail(named, events)
 		return
 	}
 
@@ -202,6 +210,15 @@ func (d *deliveries) check(body *rowBody, events *Events) {
 		events.MissingEarlier = true
 	}
 	d.doubt(latest.without(named.has), events)
+}
+
+// checkTrail finds a loss that lies further back. A desk that is put back finds the later posts on the boards again.
+func (d *deliveries) checkTrail(named idList, events *Events) {
+	trail := d.Trail.without(noID.has)
+	lost := trail.without(named.has)
+	earlier := events.MissingEarlier || (lost != nil && d.More && lost.has(trail[:idSize]))
+	d.doubt(lost, events)
+	events.MissingEarlier = earlier
 }
 
 // doubt reports records that the partner has lost, each once.
@@ -216,6 +233,7 @@ func (d *deliveries) doubt(lost idList, events *Events) {
 	}
 	d.IDs = d.IDs.without(lost.has)
 	d.OffLine = d.OffLine.without(lost.has)
+	d.Trail = d.Trail.without(lost.has)
 }
 
 // mayFollowALoss reports whether the record that was delivered before a lost one can no longer be checked.
