@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"github.com/harborline/deaddrop/internal/lab/effort"
-	"github.com/harborline/deaddrop/internal/lab/knownbug"
 )
 
 func TestACancelledPostMayHaveArrivedOnlyNearItsEnd(t *testing.T) {
@@ -50,11 +49,8 @@ func TestADeskSaysThatAnUnfinishedTipMayBeCancelled(t *testing.T) {
 	})
 }
 
-func TestBugADeskErasesThePiecesOfACancelledPost(t *testing.T) {
+func TestADeskErasesThePiecesOfACancelledPost(t *testing.T) {
 	effort.SkipUnlessFull(t)
-	if knownbug.Fails(t, "still has its pieces") {
-		return
-	}
 	withTable(t, "", func(b *tableFixture) {
 		b.listAndAccept()
 		b.comeBack()
@@ -75,11 +71,8 @@ func incompressible() (text string) {
 	return text
 }
 
-func TestBugADeskStopsAwaitingACancelledTip(t *testing.T) {
+func TestADeskStopsAwaitingACancelledTip(t *testing.T) {
 	effort.SkipUnlessFull(t)
-	if knownbug.Fails(t, "still on its way") {
-		return
-	}
 	withFixtureOver(t, false, func(b fixture) {
 		desk, source := b.create(Options{Desk: "Desk"}).start(), b.create(Options{}).start()
 		id := must(source.KnockWithTip("", must(desk.Card()), "a tip"))
@@ -89,4 +82,28 @@ func TestBugADeskStopsAwaitingACancelledTip(t *testing.T) {
 			b.Error("the tip is still on its way")
 		}
 	})
+}
+
+// A source that cancels and closes its messenger must not show the desk when it is next online.
+func TestACancellationIsAnnouncedByOneCountedBoxAndOnlyAtOnce(t *testing.T) {
+	for closes, want := range map[bool]int{false: 1, true: 0} {
+		withFixtureOver(t, false, func(b fixture) {
+			desk, source := b.create(Options{Desk: "Desk"}).start(), b.create(Options{}).start()
+			id := must(source.KnockWithTip("", must(desk.Card()), "a tip"))
+			b.rounds(6)
+			if closes {
+				source.reopen()
+			}
+			check(source.Cancel(id, 1))
+			before := b.knocksSent()
+			if closes {
+				source.reopen().start()
+			}
+
+			b.rounds(10)
+			if sent, counted := b.knocksSent(), source.Status().KnocksUsed; sent-before != want || counted < sent {
+				b.Errorf("%d boxes followed, and not %d; %d of %d are counted", sent-before, want, counted, sent)
+			}
+		})
+	}
 }

@@ -378,7 +378,7 @@ func (f *Filer) endTips(tips []knocklog.Knock, through uint64) {
 	for _, tip := range tips {
 		f.pace()
 		if !f.Knocks.HasAllPieces(tip.ID) {
-			if f.isPastHope(tip, through) {
+			if f.Knocks.IsCancelled(tip.ID) || f.isPastHope(tip, through) {
 				f.Knocks.EndTip(tip.ID, knocklog.IncompleteTip, convo.TextKey{})
 			}
 			continue

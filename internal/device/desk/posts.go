@@ -40,7 +40,11 @@ func (f *Filer) searchPosts(board convo.TipBoard) {
 		f.pace()
 		for _, c := range some {
 			for _, piece := range c.FindPieces(board, renewals[string(c.ID())], f.published.Load().Offers) {
-				f.Knocks.AddPostPiece(string(c.ID()), board.Round(), piece)
+				if piece.Cancels() {
+					f.Knocks.CancelPost(string(c.ID()), piece.Post())
+				} else {
+					f.Knocks.AddPostPiece(string(c.ID()), board.Round(), piece)
+				}
 			}
 		}
 	}

@@ -78,6 +78,7 @@ type Conversation struct {
 
 	s       saved
 	history *history
+	notice  *cancelNotice
 }
 
 func (c *Conversation) random() io.Reader { return cmp.Or(c.Rand, rand.Reader) }
@@ -490,6 +491,9 @@ func (c *Conversation) Advance(round uint64) {
 	}
 	if next := c.s.Turn.Pending; next != nil {
 		next.Keys.erase(round)
+	}
+	if c.notice != nil && round >= c.notice.last() {
+		c.notice = nil
 	}
 	c.s.ageFirstEpoch(round)
 	c.s.eraseSendingKeys(round)

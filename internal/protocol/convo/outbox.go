@@ -312,6 +312,7 @@ func (c *Conversation) Cancel(number uint64) (certain bool, err error) {
 		return false, ErrTipPosted
 	}
 
+	c.notice = cmp.Or(c.s.noticeFor(number), c.notice)
 	r := &o.Queue[i]
 	r.OffLine = r.OffLine && !c.s.cannotBeWhole(number)
 	certain = !r.OffLine

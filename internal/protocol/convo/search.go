@@ -7,7 +7,7 @@ import (
 	"slices"
 )
 
-// FindPieces returns the pieces that the source has on a board: at most one for each generation.
+// FindPieces returns the pieces that the source has on a board: at most one for each generation. A piece may be one that Cancels.
 func (c *Conversation) FindPieces(b TipBoard) (found []PostPiece) {
 	if c.s.Host {
 		return nil
@@ -21,7 +21,7 @@ func (c *Conversation) FindPieces(b TipBoard) (found []PostPiece) {
 			continue
 		}
 		p := PostPiece(append(binary.BigEndian.AppendUint32(nil, g.tag()), piece...))
-		if p.Index() < p.Count() && p.Count() <= MaxPostPieces {
+		if (p.Index() < p.Count() && p.Count() <= MaxPostPieces) || p.Cancels() {
 			found = append(found, p)
 		}
 	}

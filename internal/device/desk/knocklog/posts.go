@@ -78,6 +78,16 @@ func (l *Log) AddPostPiece(contact string, round uint64, p convo.PostPiece) {
 	l.append(contact, e)
 }
 
+// CancelPost erases the pieces of a contact's post, unless that is whole.
+func (l *Log) CancelPost(contact string, number uint64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	i := slices.IndexFunc(l.posts[contact], func(p *post) bool { return !p.whole() && p.entries[0].postPiece().Post() == number })
+	if i >= 0 {
+		l.erasePost(contact, l.posts[contact][i])
+	}
+}
+
 // AddRepeatedKnock adds a contact's knock, unless the log still has an earlier one.
 func (l *Log) AddRepeatedKnock(contact string, round uint64) {
 	l.mu.Lock()
