@@ -1,7 +1,9 @@
 package convo
 
 import (
+	"cmp"
 	"fmt"
+	"io"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -100,6 +102,7 @@ type block struct {
 type tableWorld struct {
 	t            failer
 	random       *rand.ChaCha8
+	draws        io.Reader // if set, the conversations use it in place of random
 	round        uint64
 	source, desk *party
 
@@ -170,7 +173,7 @@ func (w *tableWorld) partnerOf(p *party) *party {
 // change makes one write.
 func (w *tableWorld) change(p *party, change func(c *Conversation)) {
 	c := p.c.Clone()
-	c.Rand = w.random
+	c.Rand = cmp.Or[io.Reader](w.draws, w.random)
 	change(c)
 	c.Prepare(p.built)
 	p.c = c

@@ -169,6 +169,7 @@ func (s slot) versions() (list []version) {
 type outbox struct {
 	Queue []outgoing `json:",omitzero"`
 	Count uint64     // items so far
+	Drawn drawnIDs   `json:",omitzero"`
 
 	Delivered deliveries `json:",omitzero"`
 	Forgotten uint64     `json:",omitzero"` // the partner takes no record off the line that can have been sent by this round
@@ -200,7 +201,7 @@ func (o *outbox) end() uint64 { return o.Acked.Count + uint64(len(o.Window)) }
 func (o *outbox) valid() bool {
 	overcut := func(r outgoing) bool { return r.Cut < 0 || r.Cut > r.pieces() }
 	inWindow := len(o.Window) <= window && o.Acked.Count <= o.Next && o.Next <= o.end()
-	return !slices.ContainsFunc(o.Queue, overcut) && inWindow && o.Delivered.valid()
+	return !slices.ContainsFunc(o.Queue, overcut) && inWindow && o.Delivered.valid() && o.Drawn.valid()
 }
 
 func (o *outbox) add(body []byte, earliest uint64, random io.Reader) (uint64, error) {
@@ -212,6 +213,7 @@ func (o *outbox) add(body []byte, earliest uint64, random io.Reader) (uint64, er
 	r := outgoing{Number: o.Count, Body: body, Earliest: earliest}
 	must(io.ReadFull(random, r.ID[:]))
 	r.ID[idSize-1] = byte(o.Count) // so it is unlike the 255 before it, with which a row or post is compared
+	o.Drawn = o.Drawn.avoid(&r.ID)
 	o.Queue = append(o.Queue, r)
 	return r.Number, nil
 }
@@ -372,7 +374,7 @@ func (s *saved) refill() {
 	for i := range o.Queue {
 		o.Queue[i].Cut = 0
 	}
-	*o = outbox{Queue: o.Queue, Count: o.Count, Delivered: o.Delivered, Continues: o.Continues, Acked: o.Acked, Next: o.Acked.Count, SettingDue: true}
+	*o = outbox{Queue: o.Queue, Count: o.Count, Drawn: o.Drawn, Delivered: o.Delivered, Continues: o.Continues, Acked: o.Acked, Next: o.Acked.Count, SettingDue: true}
 	o.fill(s.Setting)
 }
 

@@ -6,7 +6,44 @@ import (
 	"github.com/harborline/deaddrop/internal/lab/knownbug"
 )
 
-// An ID's last byte counts, so a record can draw the ID of the one 256 before it, with a chance of 2⁻²⁴.
+type zeros struct{}
+
+func (zeros) Read(p []byte) (int, error) {
+	clear(p)
+	return len(p), nil
+}
+
+// Every draw is as unlucky as it can be. Each side remembers the first text that came off the line for ever.
+func TestNoRecordDrawsAnEarlierRecordsID(t *testing.T) {
+	for side := range 2 {
+		w := answeredTip(t)
+		from := w.parties()[side]
+		w.draws = zeros{}
+		w.deliverOffLine(from)
+		for left := maxLaps*lap - int(from.c.s.Out.Count); left > 0; left -= lap / 2 {
+			from.c = reload(from.c)
+			w.deliverOnLine(from, min(left, lap/2)) // it fails if a text is delivered and not shown
+		}
+	}
+}
+
+func TestDrawnIDsKeepHalfOfTheirChoices(t *testing.T) {
+	var drawn drawnIDs
+	for i := range 3 * maxLaps {
+		choices := map[byte]bool{}
+		for first := range 256 {
+			id := [idSize]byte{byte(first)}
+			drawn.avoid(&id)
+			choices[id[0]] = true
+		}
+		if len(choices) < 128 {
+			t.Fatalf("lap %d has %d choices", i, len(choices))
+		}
+		drawn = drawn.avoid(&[idSize]byte{byte(37 * i)})
+	}
+}
+
+// A restored sender can draw the ID of a record that only its abandoned copy knew, with a chance of about 2⁻²⁴.
 func TestBugARecordWithAnEarlierRecordsIDIsShown(t *testing.T) {
 	if knownbug.Fails(t, "the source shows 1 of 2 texts") {
 		return
