@@ -15,6 +15,7 @@
 **Left, because no fix is possible.** If both folders or disks are put back without `deaddrop restore`, to states that agree, every byte that either messenger can read is the same as if both had been switched off meanwhile.
 The servers cannot help, because they must not know that the conversation exists. So nobody is told.
 A file's inode or time of change would give away some copies, but not the snapshot of a disk, and would raise false alarms whenever a folder is moved between disks or its permissions change.
+A listed desk is the exception, and [can tell](bug-1140-a-listed-desk-that-is-put-back.md).
 The expected failure is `messenger.TestBugTwoFoldersThatGoBackTogetherAreNoticed`.
 
 ## Cancelled messages

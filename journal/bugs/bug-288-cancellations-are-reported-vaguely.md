@@ -1,6 +1,6 @@
 # Bug 288: a cancelled tip stays on its way, and a cancelled post may always have arrived
 
-**Open in part.** A desk still awaits a cancelled tip for two days.
+**Open in part.** A desk still awaits a tip or a post for two days if it is cancelled while its source is offline or before its first knock is confirmed, if it is a reconnection, or if either side has not upgraded.
 
 **Found by** an independent test of the web page.
 
@@ -10,8 +10,12 @@
 
 **Fix.** A cancellation is certain if the text is in its first post or addition, and the boxes that were counted, with the three that may be outstanding, are too few to make it up. A desk cannot tell a cancelled tip from a source that has gone offline, and telling it would cost the source a knock. So it now says that a tip has begun, and that the rest never comes if it was cancelled. The page says the same of a message or a file that has stopped.
 
-**Tests.** `messenger.TestACancelledPostMayHaveArrivedOnlyNearItsEnd` and `TestADeskSaysThatAnUnfinishedTipMayBeCancelled`. Expected to fail: `TestBugADeskStopsAwaitingACancelledTip`.
+**Tests.** `messenger.TestACancelledPostMayHaveArrivedOnlyNearItsEnd` and `TestADeskSaysThatAnUnfinishedTipMayBeCancelled`.
 
-**Cost.** None. The tip's state in JSON stays `arriving` for two days.
+**A second fix.** One box that says *cancelled* takes the place of the next piece. The desk then calls the tip incomplete and erases its key, or erases the post's pieces. Earlier releases ignore that box.
 
-**A second look,** by reasoning only. The source could replace the remaining pieces with one box that says *cancelled*, within the knocks that its user has agreed to. But someone who cancels and closes the messenger would send it at the next start, so the desk, or its thief, would learn one more round in which that source was online, after they had chosen to stop. A desk cannot read a tip that has too few pieces, and shows no part of a post, so we left it.
+It leaves within four rounds of the source's last result, or never, and is not saved. Someone who cancels and closes the messenger would otherwise send it at the next start, and the desk, or its thief, would learn one more round in which that source was online. A reconnection sends none, because its empty request would then be [shown to every journalist](bug-388-a-failed-reconnection-is-unrestricted.md) at once.
+
+`messenger.TestADeskStopsAwaitingACancelledTip` and `TestADeskErasesThePiecesOfACancelledPost` were expected failures. `TestACancellationIsAnnouncedByOneCountedBoxAndOnlyAtOnce` checks the limits.
+
+**Cost.** One knock, of those that the user had agreed to, and the desk learns that the source chose to stop. If a backup then goes on with the cancelled tip, the desk gets its text only after accepting, or when the source knocks again.

@@ -1,6 +1,6 @@
 # Bug 391: A post that a desk has lost can stay delivered
 
-**Open in part.** A loss stays unnoticed if a desk's folder is put back by hand, the desk finds the source's last 16 posts on the last day's boards again, and the two do not talk on a line.
+**Open in part.** A loss stays unnoticed by the source if a desk's folder is put back by hand, the desk finds 80 later posts on the boards again, and the two do not talk on a line. The desk [notices by itself](bug-1140-a-listed-desk-that-is-put-back.md).
 
 **Found by** The random histories of rows and posts, once in about 80,000.
 
@@ -22,6 +22,8 @@ Keeping more IDs alone would not do, because a row names only the last 32 record
 
 These three were only reasoned about.
 
-**Tests.** `convo.TestALineShowsWhatWasDeliveredOffItAndLost`, `TestALineDoubtsNothingThatThePartnerHolds`, `TestALostPostIsNoticedAfterManyCancelledOnes`, `TestATextFromTheLineIsCheckedAfterManyCancelledPosts`, `TestAFullRowDoubtsNothingThatTheDeskHolds`, `TestALostPostIsNoticedAfterManyLaterTexts` and `messenger.TestALineShowsThatADeskHasLostAPost`. The random histories check all of the last 16 deliveries again. Expected to fail: `convo.TestBugALostPostIsNoticedAlthoughTheDeskFindsAllLaterOnesAgain`.
+**A third fix.** Sixteen later posts still hid the loss. A source now also keeps its last 80 deliveries and cancellations, and checks them against a row that names the earlier records. That is the most for which such a row must have room, and it needs nothing new of the desk. A post could instead name the source's latest delivered record. But one row can deliver several, so the lost one need never be named, and the desk's report would need room in the row. That was only reasoned about.
 
-**Cost.** The query takes one round of the line in each direction, and a conversation's record grows by about 220 bytes. If a desk stores over 112 cancelled posts among the last 16 deliveries, it forgets the oldest of those, which is then marked as possibly missing.
+**Tests.** `convo.TestALineShowsWhatWasDeliveredOffItAndLost`, `TestALineDoubtsNothingThatThePartnerHolds`, `TestALostPostIsNoticedAfterManyCancelledOnes`, `TestATextFromTheLineIsCheckedAfterManyCancelledPosts`, `TestAFullRowDoubtsNothingThatTheDeskHolds`, `TestALostPostIsNoticedAfterManyLaterTexts` and `messenger.TestALineShowsThatADeskHasLostAPost`. The random histories check all of the last 16 deliveries again. `convo.TestALostPostIsNoticedAlthoughTheDeskFindsAllLaterOnesAgain` was an expected failure, and `TestALongTalkOffTheLineDoubtsNothing` looks for false alarms. Expected to fail: `convo.TestBugALostPostIsNoticedAfterAnyNumberOfLaterOnes`.
+
+**Cost.** The query takes one round of the line in each direction, and a conversation's record grows by about 660 bytes. A source that is restored, and whose abandoned copy delivered over 48 records, may mark old ones that the desk has. If a desk stores over 112 cancelled posts among the last 16 deliveries, it forgets the oldest of those, which is then marked as possibly missing.

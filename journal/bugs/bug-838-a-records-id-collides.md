@@ -1,19 +1,24 @@
 # Bug 838: A message is not shown if it draws the ID of an earlier one
 
-**Open.**
+**Open in part.** It can still happen after a restore, with a chance of about 2⁻²⁴ for each message that the restored store has lost, and after a side's 2,048th message in one conversation.
 
 **Found by** an independent reviewer, a model, by reading. Only a forced collision has shown it.
 
-**How it shows.** The receiver takes the message for a repeat, and drops it. On a line, its sender then sees it as *delivered*.
+**How it showed.** The receiver took the message for a repeat, and dropped it. Its sender then saw it as *delivered*.
 
-**Cause.** A record's ID has 24 random bits and 8 that count. The receiver remembers up to 256 IDs that came in rows and posts, however old they are, and compares every record with those. So from a conversation's 257th record on, or after a restore, a message is lost with a chance of about 6 in 10⁸. Only the partner can force it.
+**Cause.** A record's ID has 24 random bits and 8 that count. The receiver remembers up to 256 IDs for each of the two ways, however old they are, and compares every record with those of the other way. So from a conversation's 257th record on, a message was lost with a chance of up to 6 in 10⁸. Only the partner can force it.
 
-**Options.** None was built.
+**Fix.** For each value of the counting byte, the sender remembers which values an ID's first four bits have had, and draws among the others. No ID then repeats in the first 2,048 records, whichever way they go and whatever release the partner runs. It cannot avoid the IDs that an earlier release drew.
 
-| option | why not yet |
+| option | why not |
 |---|---|
+| The receiver remembers a keyed digest of the record. | The key is in the same store, so a thief could test guesses of a message that has disappeared. A digest that is too short for that collides as often as the ID. Rows also confirm records by ID alone, so the sender would still erase a message that the desk lacks. |
+| The sender remembers just the IDs that its partner holds. | It cannot know them. A desk puts every text in the row, and is not told whether one that the line delivered was read there first. |
 | Count with 16 bits, and draw 16. | A restored sender repeats its counts, so its chance would be 256 times higher. |
-| The sender remembers the IDs that its partner may hold. | It adds 1 KB to each conversation, and does nothing after a restore. |
-| IDs of eight bytes. | This is the fix. It changes the frames, rows and posts, so both partners must upgrade, and it belongs with the next change of protocol. |
+| IDs of eight bytes. | This would close the rest. But a row with a long answer has no room for longer names, and a desk must go on serving sources that never upgrade, so it would keep both formats for ever. |
 
-**Test.** `convo.TestBugARecordWithAnEarlierRecordsIDIsShown` is an expected failure.
+These four were only reasoned about.
+
+**Tests.** `convo.TestNoRecordDrawsAnEarlierRecordsID` makes every random draw the same, and lost the 257th record without the fix. `TestDrawnIDsKeepHalfOfTheirChoices` bounds the cost. `TestBugARecordWithAnEarlierRecordsIDIsShown` overwrites an ID after it is drawn, as only a restore now can, and is still an expected failure.
+
+**Cost.** A conversation's record grows by about 700 bytes, within its padding. The chance after a restore rises by up to a factor of about two in a long conversation.
