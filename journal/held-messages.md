@@ -13,7 +13,7 @@ After `send`, `backup`, `cancel` and `restore`, the partner received the cancell
 | Hold each record with its ID, and restart the stream when one is released. | Chosen. The receiver looks for repeats only after a restart, and the restart also finds out whether it has forgotten the ID. It costs three or four rounds, and no new frame. |
 
 Only the third was built. `TestARestoredStateSendsOnlyWhatIsReleased` passed 5,000 random histories. A held tip posts no knock and no box.
-A folder that is copied back by hand cannot be told from one that was switched off, so it holds nothing.
+A folder that is copied back by hand cannot be told from one that was switched off, so it holds nothing, unless it is [a listed desk's](bugs/bug-1140-a-listed-desk-that-is-put-back.md).
 
 ## A cancellation is certain only in the process that wrote the message
 

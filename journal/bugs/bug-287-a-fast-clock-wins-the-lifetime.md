@@ -19,3 +19,5 @@
 **A second fix** dates the choice without the clock. The contact records the running time and uptime at which it was made. When a choice of the partner's arrives, the present time less what has certainly passed since then is the latest that ours can have been made. A choice from after that wins, whether it is shorter or longer (`messenger.TestTheUptimeDatesALifetimeFromAFastClock`). With right clocks this changes no result. It costs one more write when a stopped messenger is given a lifetime.
 
 We also considered letting the shorter choice win whenever ours was made offline. That would undo later choices under right clocks, which are far commoner.
+
+**A trial that failed.** We then let the shorter choice win whenever neither side had seen the other's. The expected failure passed, and `TestTheUptimeDatesALifetimeFromAFastClock` failed, because an earlier, shorter choice undid a later one. Limiting that rule to choices that the uptime cannot date only moves the error to users with right clocks who restart their machine, so we left it out.
