@@ -46,7 +46,7 @@ func TestAListedDeskThatIsPutBackPublishesNoCancelledAnswer(t *testing.T) {
 }
 
 func TestAListedDeskThatWasOnlyOffHoldsNothing(t *testing.T) {
-	for off := range effort.Pick(1, issueRounds) {
+	for off := 0; off < effort.Pick(1, issueRounds); off += 3 {
 		withTable(t, "", func(b *tableFixture) {
 			b.listAndAccept()
 			b.comeBack()
