@@ -31,6 +31,8 @@ type Queue struct {
 	slots int
 	turns int
 	busy  func() bool // see YieldWhile; may be nil
+	// maxWait, if set, is how long a connection may wait for a turn; see LimitWaits.
+	maxWait time.Duration
 
 	mu        sync.Mutex
 	freeTurns int
@@ -105,6 +107,10 @@ func NewQueue(slots, turns int) *Queue {
 
 // YieldWhile makes each turn end with GiveWay. Call it before any connection is added.
 func (q *Queue) YieldWhile(busy func() bool) { q.busy = busy }
+
+// LimitWaits closes a connection that has waited so long for one turn. Under a lasting overload, each would otherwise get
+// its turn just as its client gives up, and none would be served. Call it before any connection is added.
+func (q *Queue) LimitWaits(d time.Duration) { q.maxWait = d }
 
 // Full reports whether one more connection would displace another.
 func (q *Queue) Full() bool {
@@ -471,6 +477,9 @@ func (c *scheduledConn) awaitTurn() bool {
 	granted := c.pending.requestTurn()
 	if len(granted) > 0 {
 		return <-granted
+	}
+	if p := c.pending; p.queue.maxWait > 0 {
+		defer time.AfterFunc(p.queue.maxWait, func() { p.Close() }).Stop()
 	}
 
 	var reading sync.WaitGroup

@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/netip"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -245,4 +246,32 @@ func BenchmarkArrivalAtAFullQueue(b *testing.B) {
 			}
 		})
 	}
+}
+
+// A quarter more clients come than the server can serve, and each needs some of its patience after the handshake.
+func TestALastingOverloadLeavesTheServedTimeToFinish(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		const work, patience, clients = 100 * time.Millisecond, 4 * time.Second, 1000
+		var inTime atomic.Int64
+		q := NewQueue(clients, 1)
+		q.LimitWaits(patience / 4)
+		for k := range clients {
+			came := time.Now()
+			server := NewServer(&tls.Config{GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) {
+				if time.Sleep(work); time.Since(came) < patience/2 {
+					inTime.Add(1)
+				}
+				return nil, net.ErrClosed
+			}})
+			near, pending := arrive(q, fmt.Sprintf("10.0.%d.%d", k/250, k%250))
+			go server.HandshakeQueued(pending, patience)
+			go tls.Client(near, &tls.Config{ServerName: "table"}).Handshake()
+			time.Sleep(work * 4 / 5)
+		}
+		time.Sleep(2 * patience)
+
+		if got := inTime.Load(); got < clients*3/4 {
+			t.Errorf("%d of %d clients were served in time, and four fifths fit", got, clients)
+		}
+	})
 }

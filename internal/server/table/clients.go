@@ -13,6 +13,9 @@ import (
 // handshakes take turns fairly among addresses.
 func (s *Server) serveClient(c *conn, stream net.Conn) {
 	secure, err := s.secure.HandshakeOver(stream, c.slot, table.TimetableOf(s.Net).ReadTimeout())
+	if errors.Is(err, net.ErrClosed) { // it has waited too long, or has lost its slot
+		s.refused.Add(1)
+	}
 	if err != nil {
 		return
 	}

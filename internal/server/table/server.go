@@ -82,6 +82,7 @@ func New(cfg Config) *Server {
 		shares:  make(chan waitingShare),
 		created: time.Now(),
 	}
+	s.slots.LimitWaits(table.TimetableOf(cfg.Net).ReadTimeout() / 4)
 	s.copier = newCopier(cfg, s.store)
 	api.Heads.Serve(s.Mux, s.copier.serveHeads)
 	api.Block.Serve(s.Mux, s.copier.serveBlock)
