@@ -48,7 +48,7 @@ func checkZoneNames(inv Inventory, ids []netconf.ID) error {
 
 // checkLayout refuses a position that would not survive the loss of a zone that it names. But an edition
 // is how a position recovers from a loss. So it accepts a weakness that the previous edition, if there is
-// one, already has without the nodes that are gone.
+// one, already has without the nodes that are gone, or that it had in a machine that is now given its zone.
 func checkLayout(position int, p netconf.Position, previous *netconf.Position) error {
 	next := layout.Of(position, p)
 	var left layout.Layout
@@ -62,7 +62,13 @@ func checkLayout(position int, p netconf.Position, previous *netconf.Position) e
 
 	for _, zone := range next.Zones() {
 		for _, lack := range next.WithoutZone(zone).Lacks() {
-			if previous == nil || !slices.Contains(left.WithoutZone(zone).Lacks(), lack) {
+			hadIt := func(n layout.Node) bool {
+				lost := func(other layout.Node) bool {
+					return other.Zone == zone || (other.Zone == "" && other.Machine == n.Machine)
+				}
+				return n.Zone == zone && slices.Contains(left.Without(lost).Lacks(), lack)
+			}
+			if previous == nil || !slices.ContainsFunc(next.Nodes, hadIt) {
 				return fmt.Errorf("the loss of zone %s would leave %s; %s", zone, lack, remedy(lack, len(p.Replicas)))
 			}
 		}

@@ -159,3 +159,16 @@ func TestThreeEditionsOfAThousandMachinesFitOneFile(tt *testing.T) {
 	t.check(err)
 	t.Logf("an edition takes %d bytes, and the file %d, or %d compressed", len(n.Newest().Canonical()), len(n.Text()), len(packed))
 }
+
+// The fourth release accepted two workers on a machine that named no zone.
+func TestAMachineThatIsAlreadyAWeaknessCanBeGivenItsZone(tt *testing.T) {
+	t := meet(tt)
+	first := clone(t.first)
+	first.Positions[0].Workers = []netconf.Node{{Address: "worker0:1"}, {Address: "worker0:2"}, {Address: "worker2:1"}}
+	next := first.Next(1000, t.now)
+	next.Positions[0].Workers[0].Zone, next.Positions[0].Workers[1].Zone = "a", "a"
+	t.check(operator.CheckLayouts(next))
+
+	next.Positions[0].Workers[2].Zone = "a"
+	t.refused(operator.CheckLayouts(next), "no worker")
+}
