@@ -108,7 +108,7 @@ func (v *View) takesClients(e *netconf.Edition, answers []survey.Answer) bool {
 			continue
 		}
 		asked = true
-		unable := a.Report.Waiting != "" && (!a.Gateway.Ticket || !a.Gateway.Keys || a.Gateway.CutOff)
+		unable := a.Report.Waiting != "" && (!a.Gateway.Ticket || !a.Gateway.Keys || a.Gateway.CutOff) || a.Gateway.DiskFull
 		if a.Err == nil && !(due && unable) {
 			return true
 		}

@@ -142,3 +142,19 @@ func TestAPositionDependsOnItsLastNodeThatReachesTheOthers(t *testing.T) {
 		}
 	}
 }
+
+func TestGatewaysWhoseDisksAreAllFullTakeNobody(t *testing.T) {
+	n, _ := nt.Found(machines("abc"))
+	_, answers := viewWithCut("", "replica0", 80)
+	answers[0].Report.Rounds = append(answers[0].Report.Rounds, health.Round{Number: 101, Moments: map[health.Moment]float64{"announcement": -40}})
+	for i, a := range answers {
+		if a.ID.Role != netconf.Gateway {
+			continue
+		}
+		answers[i].Gateway.DiskFull, answers[i].Report.DiskFull = true, true
+		v := Summarize(n, 1, n.Opens(101), answers)
+		if last := a.ID.Index == 2; (v.State == Stalled) != last || !strings.Contains(v.Text(false), "Disk too full") {
+			t.Errorf("with %d full disks:\n%s", a.ID.Index+1, v.Text(false))
+		}
+	}
+}

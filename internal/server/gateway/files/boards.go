@@ -46,6 +46,9 @@ func (s *Server) serveBoard(w http.ResponseWriter, r *http.Request, round uint64
 	sight := s.awaitBoard(r.Context(), round)
 	// The board may be signed under an edition that came during the wait.
 	w.Header().Set(wire.EditionHeader, strconv.Itoa(s.cfg.Net.Newest().Edition))
+	if (sight.State == Early || sight.State == Unavailable) && s.cfg.DiskIsFull != nil && s.cfg.DiskIsFull() {
+		w.Header().Set(wire.DiskFullHeader, "1")
+	}
 
 	switch sight.State {
 	case Stored:
@@ -63,9 +66,6 @@ func (s *Server) serveBoard(w http.ResponseWriter, r *http.Request, round uint64
 	case Delayed, Elsewhere:
 		w.WriteHeader(http.StatusNotFound)
 	case Early:
-		if s.cfg.DiskIsFull != nil && s.cfg.DiskIsFull() {
-			w.Header().Set(wire.DiskFullHeader, "1")
-		}
 		if s.cfg.HasBadFiles != nil && s.cfg.HasBadFiles() {
 			w.Header().Set(wire.BadFilesHeader, "1")
 		}
