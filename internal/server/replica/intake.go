@@ -239,8 +239,18 @@ func (r round) closeIntake(ctx context.Context, assignment record.Assignment) {
 
 	r.intake.mu.Lock()
 	defer r.intake.mu.Unlock()
-	r.intake.uploads = 0
-	for shard := range input.Shards {
-		r.intake.uploads += input.Source(shard).Len
+	r.intake.uploads = countUploads(input)
+}
+
+// countUploads counts no onion twice. A log holds each only once, but a batch that one log is slow
+// to confirm goes to the shard's next log too. So only each shard's longest log counts.
+func countUploads(input mix.Input) (uploads int) {
+	for _, logs := range input.Shards {
+		longest := 0
+		for _, log := range logs {
+			longest = max(longest, log.Len)
+		}
+		uploads += longest
 	}
+	return uploads
 }

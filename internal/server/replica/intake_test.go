@@ -4,6 +4,11 @@ import (
 	"slices"
 	"testing"
 
+	"pgregory.net/rapid"
+
+	"github.com/harborline/deaddrop/internal/lab/property"
+	"github.com/harborline/deaddrop/internal/protocol/mix"
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/record"
 )
 
@@ -31,4 +36,29 @@ func TestStarvedWorkersAreLeftOutOnlyIfTheyAreAMinority(t *testing.T) {
 			t.Errorf("of %d workers, %v are starved, and the logs go to %v", c.live, c.starved, got)
 		}
 	}
+}
+
+// P117. A batch goes to one of its shard's logs, and to any of the others too while that is slow.
+func TestTheCrowdCountsNoOnionTwice(t *testing.T) {
+	property.Check(t, func(t *rapid.T) {
+		var input mix.Input
+		var onions int
+		firstLogsHaveAll := true
+		for range rapid.IntRange(1, 4).Draw(t, "shards") {
+			logs := make(mix.Manifest, netconf.LogsPerShard+1)
+			for _, batch := range rapid.SliceOf(rapid.IntRange(1, 100)).Draw(t, "batches") {
+				keptBy := rapid.SliceOfNDistinct(rapid.IntRange(0, len(logs)-1), 1, len(logs), rapid.ID).Draw(t, "logs")
+				for _, log := range keptBy {
+					logs[log].Len += batch
+				}
+				onions += batch
+				firstLogsHaveAll = firstLogsHaveAll && slices.Contains(keptBy, 0)
+			}
+			input.Shards = append(input.Shards, logs)
+		}
+
+		if got := countUploads(input); got > onions || (firstLogsHaveAll && got != onions) {
+			t.Errorf("%d onions were counted as %d", onions, got)
+		}
+	})
 }

@@ -111,10 +111,7 @@ func (r *Replica) timeRound(ctx context.Context, round uint64) {
 	if err != nil {
 		return // the ledger may have stalled, or another position may have given no keys
 	}
-	uploads := 0
-	for shard := range input.Shards {
-		uploads += input.Source(shard).Len
-	}
+	uploads := countUploads(input)
 
 	if ended, err := wait(ctx, r, record.Outcome, round); err == nil && ended.Committed {
 		r.mixed.Store(&api.Mixed{Round: round, Uploads: uploads, Latency: latency()})
