@@ -1,6 +1,6 @@
 # Bug 842: An outage of most of another position's workers shed clients
 
-**Open in part.**
+**Fixed.**
 
 **Found by** an independent tester, a model.
 
@@ -14,4 +14,12 @@
 
 **Cost.** A position that is so overloaded that two thirds of its workers answer no ping for 5 s now counts as down, and its aborts shed nobody.
 
-**What is left.** If only the workers' links between two positions are cut, every check passes and clients are shed. To the replicas that looks like [a narrow link there](bug-401-narrow-links-that-shed-nobody.md), which should shed. No fix has been tried. `replica.TestBugACutBetweenTwoPositionsWorkersShedsNobody` is an expected failure.
+## A cut between two positions' workers
+
+If only the workers' links between two positions were cut, every check passed and clients were shed. To the replicas that looked like [a narrow link there](bug-401-narrow-links-that-shed-nobody.md), which should shed.
+
+**Fix.** Workers already test their links to the other positions, with 10 KB every 0.75 s, and a test fails after 2.5 s without an answer. A narrow link passes it, and a cut does not. A worker now counts towards its position's third only while none of those tests fails. No call or format is new.
+
+**Tests.** `replica.TestACutBetweenTwoPositionsWorkersShedsNobody` was the expected failure. Its workers now answer with their tests' results, and it has all five directions in which workers call. `TestAnOverloadIsNotTakenForAnOutage` has a case whose tests are only overdue.
+
+**Cost.** A link so narrow that 10 KB takes over 2.5 s for 5 s in a row counts as cut. Until a position's replicas are upgraded, they miss a cut as before.

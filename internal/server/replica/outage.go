@@ -19,7 +19,7 @@ import (
 // A round that is lost to an outage looks to position 1 like one that is lost to its load, but shedding clients would
 // not have saved it. So while a round is overdue, position 1's replicas check the health of all three positions.
 //
-// A position is up if its ledger has a majority, a third of its workers answer, and it reaches the next position.
+// A position is up if its ledger has a majority, it reaches the next one's replicas, and a third of its workers reach the others'.
 // Rounds need that many, but it is few, so that a position which is only overloaded still passes. The check involves no round's data.
 
 // maxUpWait is the longest wait for one check, however long the period is.
@@ -34,13 +34,31 @@ func (r *Replica) awaitUp(ctx context.Context) error {
 	}
 
 	p := r.Self.Position
-	ping := rpc.Call{Path: rpc.PingPath}
-	workers := r.Net.Current().Serving(p, netconf.Worker)
-	groups := []rpc.Broadcast{{Calls: ping.Each(workers), Need: (len(workers) + 2) / 3}}
+	var checks []rpc.Call
+	for _, worker := range r.Net.Current().Serving(p, netconf.Worker) {
+		checks = append(checks, r.checkLinks(worker))
+	}
+	groups := []rpc.Broadcast{{Calls: checks, Need: (len(checks) + 2) / 3}}
 	if p < onion.Positions {
-		groups = append(groups, rpc.Broadcast{Calls: ping.Each(r.Net.All(p+1, netconf.Replica))})
+		groups = append(groups, rpc.Broadcast{Calls: rpc.Call{Path: rpc.PingPath}.Each(r.Net.All(p+1, netconf.Replica))})
 	}
 	return r.askEach(ctx, groups)
+}
+
+// checkLinks pings a worker, and fails while its test of a link to another position does. A narrow link passes that test.
+func (r *Replica) checkLinks(worker netconf.ID) rpc.Call {
+	call := r.monitor.ping(worker)
+	note := call.Check
+	call.Check = func(vitals []byte) error {
+		err := note(vitals)
+		for p := 1; p <= onion.Positions && err == nil; p++ {
+			if p != worker.Position && vitals[p] == api.Failing {
+				err = errOutage
+			}
+		}
+		return err
+	}
+	return call
 }
 
 func (r *Replica) serveUp(ctx context.Context, _ rpc.Request, _ api.None) ([]byte, error) {

@@ -1,20 +1,22 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 	"testing"
 	"time"
 
 	"github.com/harborline/deaddrop/internal/host/durable"
 	"github.com/harborline/deaddrop/internal/lab/bubble"
-	"github.com/harborline/deaddrop/internal/lab/knownbug"
 	"github.com/harborline/deaddrop/internal/protocol/mix"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 	"github.com/harborline/deaddrop/internal/protocol/record"
+	"github.com/harborline/deaddrop/internal/server/api"
 	"github.com/harborline/deaddrop/internal/server/gateway/overload"
 	"github.com/harborline/deaddrop/internal/server/rpc"
 	"github.com/harborline/deaddrop/internal/server/rpc/rpctest"
@@ -29,6 +31,7 @@ type trouble struct {
 	// The trouble lasts from and until these parts of the period after each deadline. An until of zero is the round's end.
 	from, until float64
 	delay       time.Duration // of every call
+	linkTests   byte          // the result of those that are answered, if it is not api.Passing
 }
 
 func down(position int, roles ...netconf.Role) func(_, to netconf.ID) bool {
@@ -63,6 +66,21 @@ func (l abortingLedger) Wait(ctx context.Context, _ uint64, kind string) ([]byte
 	return nil, ctx.Err()
 }
 
+// vitals are a worker's. Its test of a link passes if any worker of that position answers it.
+func (tr trouble) vitals(n *netconf.Network, worker netconf.ID, active bool) []byte {
+	var v api.Vitals
+	answers := func(peer netconf.ID) bool {
+		return peer != worker && (!active || tr.silent == nil || !tr.silent(worker, peer))
+	}
+	for p := 1; p <= 3; p++ {
+		v[p] = api.Failing
+		if slices.ContainsFunc(n.All(p, netconf.Worker), answers) {
+			v[p] = cmp.Or(tr.linkTests, api.Passing)
+		}
+	}
+	return v[:]
+}
+
 // replicas returns every replica of a network that has the trouble.
 func (tr trouble) replicas(t *testing.T, n *netconf.Network, uploads int) map[netconf.ID]*Replica {
 	active := func() bool {
@@ -82,6 +100,9 @@ func (tr trouble) replicas(t *testing.T, n *netconf.Network, uploads int) map[ne
 			}
 			if ctx.Err() != nil {
 				return nil
+			}
+			if path == api.Check.Pattern {
+				return tr.vitals(n, to, active())
 			}
 			if to.Role == netconf.Worker {
 				return []byte{}
@@ -179,14 +200,13 @@ func TestAnOutageShedsNobody(t *testing.T) {
 	}
 }
 
-// Only the workers' port is closed, so every replica's check passes.
-func TestBugACutBetweenTwoPositionsWorkersShedsNobody(t *testing.T) {
-	if knownbug.Fails(t, "the share fell to") {
-		return
-	}
-	tr := trouble{silent: func(from, to netconf.ID) bool { return cut(2, 3)(from, to) && to.Role == netconf.Worker }}
-	if share := tr.lowestShare(t, heavyUploads); share < 1 {
-		t.Errorf("the share fell to %.2f", share)
+// Only the workers' port is closed, so every replica answers, and so do its own workers.
+func TestACutBetweenTwoPositionsWorkersShedsNobody(t *testing.T) {
+	for _, link := range [][2]int{{1, 2}, {1, 3}, {2, 1}, {2, 3}, {3, 2}} {
+		tr := trouble{silent: func(from, to netconf.ID) bool { return cut(link[0], link[1])(from, to) && to.Role == netconf.Worker }}
+		if share := tr.lowestShare(t, heavyUploads); share < 1 {
+			t.Errorf("with a cut from position %d to %d, the share fell to %.2f", link[0], link[1], share)
+		}
 	}
 }
 
@@ -194,6 +214,7 @@ func TestAnOverloadIsNotTakenForAnOutage(t *testing.T) {
 	for name, tr := range map[string]trouble{
 		"no fault":                     {},
 		"slow answers":                 {delay: time.Second},
+		"narrow links":                 {linkTests: api.Overdue},
 		"a machine of each position":   {silent: func(_, to netconf.ID) bool { return to.Index == 0 }},
 		"all workers but one, in each": {silent: func(_, to netconf.ID) bool { return to.Role == netconf.Worker && to.Index != 1 }},
 		"6 of position 3's 9 workers":  {silent: allBut(3, 3), workers: 7},
