@@ -125,6 +125,9 @@ func (w *world) transfer(req *http.Request, from, to netconf.ID, size int, growi
 	w.do(func() {
 		if sender, receiver := w.nodes[from].machine, w.nodes[to].machine; sender != receiver {
 			links = []*link{&sender.out, &receiver.in}
+			if sender.narrow != nil && sender.throughNarrow(from, to) {
+				demands = append(demands, demand{on: sender.narrow, seconds: bytes, weight: 1})
+			}
 		}
 		for _, l := range links {
 			demands = append(demands, l.stream(bytes)...)

@@ -75,6 +75,9 @@ const (
 type machine struct {
 	cores, gatewayCores *resource // the same, unless the budget says otherwise
 	in, out             link
+	// narrow, if it is set, also limits the bytes of the calls and answers that throughNarrow picks. Its queue is hidden.
+	narrow        *resource
+	throughNarrow func(from, to netconf.ID) bool
 }
 
 // A link is one direction of a machine's network interface.

@@ -6,6 +6,7 @@ package sim
 //	go test ./test/sim -tags full -run Overload -v -loads 2 -cold             # the shortage is there from the start
 
 import (
+	"cmp"
 	"errors"
 	"flag"
 	"fmt"
@@ -59,53 +60,60 @@ func TestBugLinksCarryWhatFitsInAnOverload(t *testing.T) {
 // testOverload applies a shortage to every gateway's machine. Each of the usual loads misses the targets widely in every run:
 // at 3, the fourth round takes about half of its target. That load must still commit every round, and reply.
 func testOverload(t *testing.T, usualLoads string, shortage func(c *crowd, load float64) fault) {
-	skipLargeCrowd(t)
-	sweeping := *loads != ""
-	if sweeping {
-		usualLoads = *loads
-	}
+	eachLoad(t, usualLoads, func(t *testing.T, load float64) {
+		c := newShortCrowd()
+		if *coldStart {
+			c.visit = func(int) (first, last int) { return firstShort, c.rounds }
+			c.budget.from = (firstShort - 2) * period // as the first client arrives
+		}
+		f := shortage(&c, load)
+		f.at = shortageFrom
+		f.until = forever
+		if *coldStart {
+			f.at = c.budget.from
+		}
+		if *shortageEnds > 0 {
+			f.until = shortageFrom + shortRounds*period
+		}
+		for k := range c.machines[0] {
+			f.who = append(f.who, netconf.ID{Position: 1, Role: netconf.Gateway, Index: k})
+		}
+		c.faults = []fault{f}
 
-	for name := range strings.SplitSeq(usualLoads, ",") {
+		rounds := c.run(t)[firstShort:][:shortRounds]
+		missed := checkOverload(rounds, load)
+		if *loads != "" {
+			t.Log("limits that were missed:", missed)
+			return
+		}
+		if load <= 3 && slices.ContainsFunc(rounds, func(f figures) bool { return f.late(4 * period) }) {
+			t.Error("a round aborted, or kept a reply for over four periods")
+		}
+		knownbug.FailsWith(t, missed)
+	})
+}
+
+// eachLoad runs a test for each of its usual loads, or for those of the flag.
+func eachLoad(t *testing.T, usualLoads string, test func(t *testing.T, load float64)) {
+	skipLargeCrowd(t)
+	for name := range strings.SplitSeq(cmp.Or(*loads, usualLoads), ",") {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			load, err := strconv.ParseFloat(name, 64)
 			if err != nil {
 				t.Fatal(err)
 			}
-
-			c := newCrowd(3, *crowdSize, fullMachine)
-			c.rounds = firstShort + shortRounds - 1 + *shortageEnds
-			c.linger = 4
-			if *coldStart {
-				c.visit = func(int) (first, last int) { return firstShort, c.rounds }
-				c.budget.from = (firstShort - 2) * period // as the first client arrives
-			}
-			f := shortage(&c, load)
-			f.at = shortageFrom
-			f.until = forever
-			if *coldStart {
-				f.at = c.budget.from
-			}
-			if *shortageEnds > 0 {
-				f.until = shortageFrom + shortRounds*period
-			}
-			for k := range c.machines[0] {
-				f.who = append(f.who, netconf.ID{Position: 1, Role: netconf.Gateway, Index: k})
-			}
-			c.faults = []fault{f}
-
-			rounds := c.run(t)[firstShort:][:shortRounds]
-			missed := checkOverload(rounds, load)
-			if sweeping {
-				t.Log("limits that were missed:", missed)
-				return
-			}
-			if load <= 3 && slices.ContainsFunc(rounds, func(f figures) bool { return f.late(4 * period) }) {
-				t.Error("a round aborted, or kept a reply for over four periods")
-			}
-			knownbug.FailsWith(t, missed)
+			test(t, load)
 		})
 	}
+}
+
+// newShortCrowd returns a crowd that lasts through a shortage, and waits for its outcomes.
+func newShortCrowd() crowd {
+	c := newCrowd(3, *crowdSize, fullMachine)
+	c.rounds = firstShort + shortRounds - 1 + *shortageEnds
+	c.linger = 4
+	return c
 }
 
 // skipLargeCrowd leaves the race detector to TestABudgetChargesACalmRound, since it makes a crowd ten times slower.

@@ -161,7 +161,7 @@ func TestLateLogsAreCongestionOnlyIfTheyFallBehindUnderLoad(t *testing.T) {
 }
 
 // Without that report the replicas shed nobody, however many rounds the workers' narrow links abort.
-func TestBugLogsThatKeepFallingBehindFewUploadsAreCongestion(t *testing.T) {
+func TestLogsThatKeepFallingBehindFewUploadsAreCongestion(t *testing.T) {
 	withFixture(t, 2, 4000, func(f *fixture) {
 		logs := &slowLogs{delay: 7 * time.Second}
 		s := logs.start(f)
@@ -171,11 +171,9 @@ func TestBugLogsThatKeepFallingBehindFewUploadsAreCongestion(t *testing.T) {
 		}
 		f.sleepUntil(last, time.Second)
 
-		var failure error
 		if share := logs.reported.Load(); share != api.Congested {
-			failure = fmt.Errorf("the gateway reported %d", share)
+			f.Errorf("the gateway reported %d", share)
 		}
-		knownbug.FailsWith(f, failure)
 	})
 }
 

@@ -380,6 +380,29 @@ func TestAGatewayAnnouncesTheShareAndThenEnforcesIt(t *testing.T) {
 	})
 }
 
+// No Outcome can have told the clients of the cut.
+func TestAGatewayEnforcesTheShareAtOnceWhileTheLastRoundIsOverdue(t *testing.T) {
+	const share = 100
+	withMachine(t, func(s *server, _ *machine) {
+		s.change(func() { s.slower = period * 2 / 3 })
+		s.sleepUntil(3, -period/2)
+		s.newClient(0).ask(s, upload(3))
+		s.sleepUntil(3, period/3)
+		s.change(func() { s.shed = wire.Everybody - share })
+
+		s.sleepUntil(4, -period/2)
+		for _, c := range s.newClients(10, 1, 10) {
+			want := wire.Accepted
+			if c.serial.Draw(4) > share {
+				want = wire.Busy
+			}
+			if got := c.ask(s, upload(4)); got.only() != want {
+				s.Fatalf("an upload got %v, want %v", got, want)
+			}
+		}
+	})
+}
+
 func TestOneReplicaCannotSilenceTheClients(t *testing.T) {
 	for shedding, want := range map[int]uint8{1: wire.Everybody, 2: 0} {
 		withFixture(t, 1, 1000, func(f *fixture) {

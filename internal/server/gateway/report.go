@@ -46,9 +46,11 @@ const (
 	// fewUploads is the uploads for each shard and second of the period that any worker mixes with ease.
 	fewUploads = 2000
 
-	// congestingUploads is the fewest uploads in a round that can be why the intake logs are late.
-	congestingUploads = 1000
-	// They are late if more than one in lateOneIn of the onions that they confirmed was late, and as many
+	// fewestUploads in a round, and at least as many as a position's noise, can be why it is late.
+	fewestUploads = 500
+
+	congestingUploads = overload.CongestingUploads
+	// The intake logs are late if more than one in lateOneIn of the onions that they confirmed was late, and as many
 	// are unconfirmed at the deadline. A slow disk that keeps up must not make the next abort shed clients.
 	lateOneIn = 8
 )
@@ -62,9 +64,10 @@ func enoughCores(quota int, period time.Duration) float64 {
 }
 
 // capacity is this gateway's part of the network's.
-func (g *Gateway) capacity(round uint64) int {
-	edition := g.Net.At(round)
-	return max(edition.Capacity/len(edition.Serving(1, netconf.Gateway)), 1)
+func (g *Gateway) capacity(round uint64) int { return g.partOf(round, g.Net.At(round).Capacity) }
+
+func (g *Gateway) partOf(round uint64, uploads int) int {
+	return max(uploads/len(g.Net.At(round).Serving(1, netconf.Gateway)), 1)
 }
 
 // A reporter measures a gateway's rounds for its overload.Controller, and tells the replicas what share that asks for.
@@ -98,6 +101,9 @@ func (g *Gateway) reportLoad() {
 		g.load.nextRound()
 		r.lookForCores()
 
+		r.sleepUntil(deadline.Add(-period/2 - period/20)) // which leaves time for the position's share to follow
+		r.checkOverdue(round - 1)
+
 		r.sleepUntil(deadline.Add(-period / 2))
 		m := r.measure(round) // which may change the controller
 		r.controller = r.controller.Next(m)
@@ -124,6 +130,17 @@ func (r *reporter) lookForCores() {
 	}
 }
 
+// checkOverdue runs just before the next round's uploads.
+func (r *reporter) checkOverdue(number uint64) {
+	round := r.knownRound(number)
+	overdue := round != nil && round.ending.Load() == nil
+	r.load.overdue.Store(overdue)
+	if cut := r.controller.Overdue(); overdue && cut != r.controller {
+		r.controller = cut
+		r.report()
+	}
+}
+
 // A reading is the processor time that the process had used at some moment.
 type reading struct {
 	at   time.Time
@@ -143,6 +160,7 @@ func (r *reporter) measure(round uint64) overload.Round {
 	m := overload.Round{
 		Share:    fraction(l.announced()),
 		Capacity: r.capacity(round),
+		Few:      r.partOf(round, max(r.Net.At(round).Noise, fewestUploads)),
 		Enough:   r.enough,
 	}
 	l.taken.Store(0)
@@ -162,7 +180,7 @@ func (r *reporter) measure(round uint64) overload.Round {
 	m.Handshakes = int(l.handshakes.Swap(0))
 	m.LinkFull = l.link.congested.Load() || l.link.narrow.Load()
 	logs := r.Relay.TakeConfirmations()
-	m.LogsLag = logs.Late*lateOneIn > logs.Late+logs.InTime && (m.Taken >= congestingUploads || m.Share < 1)
+	m.LogsLag = logs.Late*lateOneIn > logs.Late+logs.InTime && (m.Taken >= min(m.Few, congestingUploads) || m.Share < 1)
 	m.LogsLate = m.LogsLag && (m.Taken-m.Confirmed)*lateOneIn > m.Taken
 	m.Before = r.mixing(round - 1)
 

@@ -161,7 +161,7 @@ func (tr trouble) lowestShare(t *testing.T, uploads int) (lowest float64) {
 				load := float64(mixed.Uploads) / float64(uploads)
 				seen.Before = overload.Mixing{Commit: mixed.Latency, Finish: mixed.Latency, Load: load, Heavy: uploads == heavyUploads}
 			}
-			controller = controller.Next(seen)
+			controller = controller.Next(seen).Overdue()
 			lowest = min(lowest, controller.Share())
 		}
 

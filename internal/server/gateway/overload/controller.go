@@ -79,6 +79,8 @@ const (
 
 // Clients.
 const (
+	// CongestingUploads is the fewest in a round by which a gateway judges its link and its logs without the others.
+	CongestingUploads = 1000
 	// An intake on full links has failed unless the logs confirmed mostUploads of those that it took.
 	mostUploads = 7.0 / 8
 	// returning is about the part of all clients that a higher share brings back in one round.
@@ -103,6 +105,7 @@ type Round struct {
 	Taken      int     // uploads, with those that a jam kept out
 	Confirmed  int     // those of them that the intake logs had confirmed by the deadline
 	Capacity   int     // this gateway's part of the network's
+	Few        int     // and of the uploads that are too few to make a round late, on any link
 	Handshakes int
 
 	Queue  Queue
@@ -123,8 +126,8 @@ type Mixing struct {
 	Commit float64 // the latency of its outcome record
 	Finish float64 // and of this gateway's last outcome
 	Load   float64 // its uploads, as a part of the network's capacity
-	Heavy  bool    // those were enough to make workers late
-	Light  float64 // the load up to which they are not
+	Heavy  bool    // those took much of its time, however fast its links were
+	Light  float64 // the load up to which they do not
 }
 
 // A Controller is the state of the law. Its zero value lets everybody in.
@@ -138,6 +141,8 @@ type Controller struct {
 	heard    float64 // and the one that its clients went by, since they hear of a rise a round late
 	absent   float64 // the part of the clients that sat out the last round
 	mixed    float64 // and the part that was in it
+	crowd    float64 // the uploads that it would have had here with everybody
+	doubted  float64 // one less the overdueLimit
 	cost     float64 // the fewest cores that an upload has lately taken, with its part of the gateway's other work
 	clients  float64 // how many would upload here if all were let in
 	step     float64 // by which the share may rise while a jam is remembered
@@ -168,6 +173,7 @@ type intake struct {
 	jammed  bool    // it failed on the links, or at the logs
 	brink   bool    // it did not, but the logs have begun to lag
 	excused bool    // it had a crowd's handshakes, which are made only once
+	loaded  bool    // the round before had enough uploads to be late for them
 }
 
 // Next takes a round at its deadline.
@@ -177,6 +183,8 @@ func (c Controller) Next(r Round) Controller {
 	c.withheld = 1 - min(c.climbLimit(in), 1)
 	limit := min(c.coreLimit(in), c.linkLimit(in), c.mixingLimit(in), 1-c.withheld)
 
+	c.doubted = 1 - min(max(c.overdueLimit(in), leastShare), 1)
+
 	c.failures++
 	if !in.short && !in.jammed {
 		c.failures = 0
@@ -185,20 +193,31 @@ func (c Controller) Next(r Round) Controller {
 	c.offered = r.Share
 	c.absent = 1 - in.present
 	c.mixed = in.present * max(float64(r.Taken)/in.due, 0.5)
+	c.crowd = float64(r.Taken) / in.present
 	c.shed = 1 - min(max(limit, leastShare), 1)
+	return c
+}
+
+// Overdue takes the news that the last round has not ended, although the next one's uploads are about to begin.
+// A fault can make a round late. But if its intake failed too, or the round before aborted, the load is taken for the cause.
+func (c Controller) Overdue() Controller {
+	c.shed = max(c.shed, c.doubted)
 	return c
 }
 
 func (c Controller) judge(r Round) intake {
 	in := intake{Round: r, present: min(r.Share, 1-c.absent+returning)}
 	in.short = r.Queue == LastingQueue && r.Probed < FarMore*r.Got && max(r.Probed, r.Got) < r.Enough
+	in.loaded = r.Before.Heavy || c.crowd >= float64(max(r.Few, 1))
 	in.excused = r.arriving() && !c.arriving && c.Cores == 0
 
 	// A gateway that is short of cores may itself be why the logs are late. And a disk can stall once.
 	// After one late round, the logs may confirm too little to be found late again.
 	in.LogsLag = r.LogsLag && !in.short
 	in.LogsLate = r.LogsLate && !in.short
+	// With few uploads, most gateways must have found that.
 	lateAgain := (in.LogsLate && c.Wary()) || (c.lateLogs == congestedRounds && !in.short)
+	lateAgain = lateAgain && (r.Taken >= CongestingUploads || r.Share < 1)
 	in.jammed = (r.LinkFull || lateAgain) && r.behind()
 	in.brink = in.LogsLag && !in.jammed && !c.LogsLate() && c.step > regainedStep
 
@@ -242,7 +261,7 @@ func (c *Controller) learn(in intake) {
 	case !in.LogsLag:
 		c.step = min(c.step*stepGrowth, mostStep)
 	}
-	if m := in.Before; m.Commit > lateCommit && (m.Heavy || c.congested(in.Round)) {
+	if m := in.Before; m.Commit > lateCommit && (in.loaded || c.congested(in.Round)) {
 		c.late++
 	} else if m.Commit > 0 {
 		c.late = 0
@@ -364,7 +383,7 @@ func (c Controller) climbLimit(in intake) float64 {
 	return max(had*climbCommit/m.Commit, m.Light, c.Share())
 }
 
-// mixingLimit is the share at which the round before would have been in time.
+// mixingLimit follows the rounds' latency, once some have been late.
 func (c Controller) mixingLimit(in intake) float64 {
 	m := in.Before
 	congested := c.congested(in.Round)
@@ -376,21 +395,38 @@ func (c Controller) mixingLimit(in intake) float64 {
 	case c.shed == 0 && c.late < lateRounds && (!congested || m.Commit < 1):
 		return 1
 	}
+	return c.timely(in)
+}
 
+// overdueLimit is the share for the next round, if this one turns out to be overdue.
+func (c Controller) overdueLimit(in intake) float64 {
+	limit := 1.0
+	if in.loaded && in.Before.Commit == 1 {
+		limit = c.timely(in)
+	}
+	if in.LogsLate && c.failures == 0 {
+		limit = min(limit, max(in.present*max(float64(in.Confirmed)/in.due, firstCut), float64(in.Confirmed)/float64(in.Capacity)))
+	}
+	return limit
+}
+
+// timely is the share at which the round before would have been in time.
+func (c Controller) timely(in intake) float64 {
+	m := in.Before
 	limit := c.mixed * wantedFinish / m.Finish
 	floor := m.Load * wantedCommit / m.Commit
 	switch {
-	case congested:
+	case c.congested(in.Round):
 		floor = m.Load * wantedCommit / m.Finish
 	case c.Cores > 0 && m.Commit < wantedFinish: // only the gateway can have made the outcomes late
 		limit = max(limit, c.Cores/in.Enough)
-	default:
+	case m.Commit < 1 || !in.loaded:
 		limit = max(limit, c.Share()*blindGrowth)
 	}
 	if m.Commit < lateCommit || c.failures > 0 { // a failed intake has had its cut
 		limit = max(limit, c.Share()*gentleCut)
 	}
-	if m.Heavy {
+	if in.loaded {
 		limit = min(limit, c.mixed*wantedCommit/m.Commit)
 	}
 

@@ -5,7 +5,10 @@ import (
 	"slices"
 	"testing"
 
+	"pgregory.net/rapid"
+
 	"github.com/harborline/deaddrop/internal/lab/knownbug"
+	"github.com/harborline/deaddrop/internal/lab/property"
 )
 
 // A position's rounds take a time that grows with the uploads. Its clients fill four fifths of its capacity.
@@ -22,8 +25,12 @@ type position struct {
 func (p *position) play(load, latency float64, linkFull bool) {
 	taken := int(usualClients * load)
 	p.Controller = p.Next(Round{
-		Share: p.Share(), Taken: taken, Confirmed: taken, Capacity: usualClients, Enough: enough, LinkFull: linkFull, Before: p.before,
+		Share: p.Share(), Taken: taken, Confirmed: taken, Capacity: usualClients, Few: usualClients / 10,
+		Enough: enough, LinkFull: linkFull, Before: p.before,
 	})
+	if latency > wantedFinish {
+		p.Controller = p.Overdue()
+	}
 	p.before = Mixing{Commit: latency, Finish: latency, Load: load, Heavy: !p.narrow}
 	p.lowest = min(p.lowest, p.Share())
 }
@@ -76,7 +83,9 @@ func TestNeitherAFloodNorAShortFaultSlowsIntake(t *testing.T) {
 	for _, flood := range []float64{0.5, 1, 2} {
 		p.run(20, enough, flood)
 		p.run(1, enough, 0)
-		p.run(lateRounds-1, 100, 0)
+		p.run(1, 100, 0) // an abort
+		p.run(1, enough, 0)
+		p.run(lateRounds-1, 0.75, 0)
 		p.run(1, enough, 0)
 	}
 
@@ -208,7 +217,7 @@ func TestBusyLinksThatMayHaveCostARoundShedAtOnce(t *testing.T) {
 }
 
 // The links to position 2 become too narrow for all the uploads. Every upload still gets into the input, and no gateway notices.
-func TestBugANarrowLinkToTheNextPositionShedsClients(t *testing.T) {
+func TestANarrowLinkToTheNextPositionShedsClients(t *testing.T) {
 	const rounds, usual = 100, 2.0 / 3
 	p := position{narrow: true}
 	p.play(usual, 0.1, false)
@@ -216,9 +225,55 @@ func TestBugANarrowLinkToTheNextPositionShedsClients(t *testing.T) {
 		p.play(usual, 1, false)
 	}
 
-	var failure error
 	if p.Share() == 1 {
-		failure = fmt.Errorf("nobody is shed after %d aborted rounds", rounds)
+		t.Errorf("nobody is shed after %d aborted rounds", rounds)
 	}
-	knownbug.FailsWith(t, failure)
+}
+
+// No gateway sees the queue. A round fits if it commits in half a period, and the network's capacity says nothing about that.
+func TestAnyHiddenShortageAbortsAtMostTwoRounds(t *testing.T) {
+	property.Check(t, func(t *rapid.T) {
+		const fixed, fitting = 0.1, 0.5
+		times := rapid.Float64Range(1, 3).Draw(t, "times what fits")
+		usual := rapid.Float64Range(0.2, 0.8).Draw(t, "load")
+		p := position{narrow: true}
+		p.play(usual, fixed, false)
+
+		for round := 1; round <= 60; round++ {
+			in := p.load() / 0.8
+			latency := fixed + (fitting-fixed)*times*in
+			if latency > 5.0/6 {
+				latency = 1
+			}
+			if (round > 2 && latency == 1) || (round > 3 && in < 2.0/3/times) {
+				t.Fatalf("round %d had %.2f of the clients, and took %.2f periods", round, in, latency)
+			}
+			p.play(usual*in, latency, false)
+		}
+
+		for range 6 {
+			p.play(usual*p.load()/0.8, fixed, false)
+		}
+		if p.Share() != 1 {
+			t.Errorf("six rounds after the shortage, the share is %.2f", p.Share())
+		}
+	})
+}
+
+// Either may be a fault.
+func TestOnlyLateLogsAndAnOverdueRoundTogetherShedAtOnce(t *testing.T) {
+	calm := Round{Share: 1, Taken: usualClients, Confirmed: usualClients, Capacity: usualClients, Enough: enough}
+	failed := calm
+	failed.Confirmed = usualClients / 2
+	down := Controller{}.Next(calm).Next(failed)
+	failed.LogsLag = true
+	failed.LogsLate = true
+	late := Controller{}.Next(calm).Next(failed)
+
+	if late.Share() != 1 || down.Overdue().Share() != 1 {
+		t.Errorf("late logs left the share at %.2f, and an overdue round at %.2f", late.Share(), down.Overdue().Share())
+	}
+	if share := late.Overdue().Share(); share != 0.5 {
+		t.Errorf("half of the uploads were confirmed, and the share is %.2f", share)
+	}
 }
