@@ -1,6 +1,6 @@
 # Bug 401: Some narrow links abort every round, and nobody is shed
 
-**Open.**
+**Open in part.**
 
 **Found by** a reading of `replica/throttle.go`, and then on real processes.
 
@@ -21,6 +21,11 @@
 **An attempt that failed.** Without the minimum of 1,000, the second case shed 94% of its clients, and committed from its seventh round on. But slow disks then pass for congestion in a small network, which is [bug 331](bug-331-a-slow-disk-passes-for-congestion.md), and its test failed.
 We did not try shedding after some number of aborts, since any longer outage elsewhere would then shed clients too. A fix needs the workers to report the queues on their own links.
 
-**Tests.** `replica.TestBugANarrowLinkToTheNextPositionShedsClients` and `gateway.TestBugLogsThatKeepFallingBehindFewUploadsAreCongestion` are expected to fail.
+**Fix.** The round itself is the evidence, wherever the queue is. If a round aborts with more uploads than a position's noise, and the next is overdue when the third one's uploads begin, the share falls, and gateways enforce it at once.
+So few uploads now also count for late logs. [The journal](../late-rounds.md) has the rule and the runs.
 
-**Cost.** None.
+**Tests.** `overload.TestANarrowLinkToTheNextPositionShedsClients` and `gateway.TestLogsThatKeepFallingBehindFewUploadsAreCongestion` were the expected failures. `overload.TestAnyHiddenShortageAbortsAtMostTwoRounds`, `gateway.TestAGatewayEnforcesTheShareAtOnceWhileTheLastRoundIsOverdue` and `sim.TestHiddenLinksCarryWhatFitsInAnOverload` are new.
+
+**Cost.** Faults that abort a round and keep the next from committing in 0.45 periods now shed half of the clients, unless a position is found down. They take some rounds to return.
+
+**What is left.** On the scale model, narrow links to position 2 go on aborting rounds after most clients have been shed. The workers then fetch each piece several times.

@@ -32,7 +32,7 @@ func TestHiddenLinksCarryWhatFitsInAnOverload(t *testing.T) {
 						}
 					})
 				}
-				wantRecovery(t, c.run(t)[firstShort:], 0.45/load)
+				wantRecovery(t, c.run(t)[firstShort:], 0.35/load)
 			})
 		})
 	}
@@ -52,7 +52,7 @@ func TestLateCommitsEndInAnOverload(t *testing.T) {
 		}
 		c.faults = []fault{slow}
 		rounds := c.run(t)[firstShort:]
-		wantRecovery(t, rounds, 0.25)
+		wantRecovery(t, rounds, 0.12)
 		if third := rounds[2]; third.accepted > third.due*6/10 {
 			t.Errorf("%v; want the third round to be spared", third)
 		}
