@@ -173,7 +173,7 @@ type intake struct {
 	jammed  bool    // it failed on the links, or at the logs
 	brink   bool    // it did not, but the logs have begun to lag
 	excused bool    // it had a crowd's handshakes, which are made only once
-	loaded  bool    // the round before had enough uploads to be late for them
+	loaded  bool    // the round before had enough uploads to be late for them, or met congestion
 }
 
 // Next takes a round at its deadline.
@@ -208,7 +208,7 @@ func (c Controller) Overdue() Controller {
 func (c Controller) judge(r Round) intake {
 	in := intake{Round: r, present: min(r.Share, 1-c.absent+returning)}
 	in.short = r.Queue == LastingQueue && r.Probed < FarMore*r.Got && max(r.Probed, r.Got) < r.Enough
-	in.loaded = r.Before.Heavy || c.crowd >= float64(max(r.Few, 1))
+	in.loaded = r.Before.Heavy || c.crowd >= float64(max(r.Few, 1)) || c.congested(r)
 	in.excused = r.arriving() && !c.arriving && c.Cores == 0
 
 	// A gateway that is short of cores may itself be why the logs are late. And a disk can stall once.
@@ -261,9 +261,9 @@ func (c *Controller) learn(in intake) {
 	case !in.LogsLag:
 		c.step = min(c.step*stepGrowth, mostStep)
 	}
-	if m := in.Before; m.Commit > lateCommit && (in.loaded || c.congested(in.Round)) {
+	if in.Before.Commit > lateCommit && in.loaded {
 		c.late++
-	} else if m.Commit > 0 {
+	} else if in.Before.Commit > 0 {
 		c.late = 0
 	}
 
@@ -385,14 +385,12 @@ func (c Controller) climbLimit(in intake) float64 {
 
 // mixingLimit follows the rounds' latency, once some have been late.
 func (c Controller) mixingLimit(in intake) float64 {
-	m := in.Before
-	congested := c.congested(in.Round)
 	switch {
-	case m.Commit == 0 && congested:
+	case in.Before.Commit == 0 && c.congested(in.Round):
 		return c.Share()
-	case m.Commit == 0:
+	case in.Before.Commit == 0:
 		return c.Share() * blindGrowth
-	case c.shed == 0 && c.late < lateRounds && (!congested || m.Commit < 1):
+	case c.shed == 0 && c.late < lateRounds:
 		return 1
 	}
 	return c.timely(in)
