@@ -118,19 +118,19 @@ func (s scan) nextAncestry() []byte {
 // whether or not an earlier one has.
 func (v *Store) WriteAncestry() {
 	v.ancestryDue.Store(true)
-	v.writeAncestryIfDue()
+	v.writeAncestryIfDue() // the next write reports a failure
 }
 
-// writeAncestryIfDue comes before every write, since that may overwrite the last page of the opening before. A failure
-// only makes it harder to tell an old mirror from another copy's, so it is not reported, and the next write tries again.
-func (v *Store) writeAncestryIfDue() {
+// writeAncestryIfDue comes before every write, since that may overwrite the last page of the opening before. If it
+// fails, so must that write, or an old mirror could later be taken for another copy's.
+func (v *Store) writeAncestryIfDue() error {
 	v.describing.Lock()
 	defer v.describing.Unlock()
 	if !v.ancestryDue.Load() || !v.growing.TryLock() {
-		return // growth writes the size record itself
+		return nil // growth writes the size record itself
 	}
 	defer v.growing.Unlock()
-	v.rewriteSize()
+	return v.rewriteSize()
 }
 
 // rewriteSize needs v.growing held.

@@ -265,6 +265,12 @@ func TestAnOldMirrorIsNoForkAfterAFailedWrite(t *testing.T) {
 			v.WriteAncestry()
 			rewrite(t, v, "second", 1)
 		},
+		"it fails just before the opening's only write": func(m *machine, keepCopy func()) {
+			keepCopy()
+			v, _ := m.open(t)
+			m.failAt = m.calls + 1
+			v.Put("message", filled(2, 1))
+		},
 		"a repair undoes half of a write": func(m *machine, keepCopy func()) {
 			v, _ := m.open(t)
 			v.WriteAncestry()

@@ -200,7 +200,9 @@ func (v *Store) put(r *record, name string, data []byte) error {
 		return *lost
 	}
 	if name != sizeRecord {
-		v.writeAncestryIfDue()
+		if err := v.writeAncestryIfDue(); err != nil {
+			return err
+		}
 	}
 	if r.erasing {
 		if err := v.erase(r); err != nil {
@@ -284,7 +286,9 @@ func (v *Store) blank(r *record, name string) (err error) {
 // erase overwrites a record's pages with free ones. Its next write then begins in the first mirror, as a new
 // record's must: recovery takes pieces in the second to mean that the record was once whole.
 func (v *Store) erase(r *record) error {
-	v.writeAncestryIfDue()
+	if err := v.writeAncestryIfDue(); err != nil {
+		return err
+	}
 	freed := page{stamp: v.newStamp()}
 	r.erasing = true
 	if err := v.write(r, func(int) page { return freed }); err != nil {
@@ -347,7 +351,9 @@ func (v *Store) HalfFull() bool {
 func unpaced() {}
 
 func (v *Store) double(from int, pace func()) error {
-	v.writeAncestryIfDue() // other writes cannot do so while the files grow
+	if err := v.writeAncestryIfDue(); err != nil { // other writes cannot do so while the files grow
+		return err
+	}
 	v.growing.Lock()
 	defer v.growing.Unlock()
 	if v.pages != from {
