@@ -1,6 +1,6 @@
 # Bug 313: uploads are refused as *full* without a flood
 
-**Open in part.** Full disks still refuse uploads, and so do the last gateways in the first round or two after most have failed.
+**Open in part.** The last gateways still refuse uploads in the first round or two after most have failed.
 
 **Found by** [the audit](../audit-runs.md#the-whole-check-at-13d2d771), a [reading of the gateway](../batched-gateway.md), and an independent stress test of commit 0695a79b.
 
@@ -24,13 +24,12 @@
 
 **What is still open.**
 
-- Full disks must refuse; see bug 309.
 - The record is written 7/6 periods before the deadline, and cannot list a gateway that fails later. The others cannot take its quota without that agreement, since it may only be cut off from them.
 - Fix 1 does not cover repeats over TLS, or those that name a home shard of several gateways. Nor does it cover a shard whose logs recover just before the draw.
 
 **Tests.** `gateway.TestSilentLogsRefuseNobodyAsFull`, `TestSilentGatewaysLendOneQuotaEach`, `TestAFailedZonesClientsFitEvenIfTheyAreNearlyAll` and `sim.TestTheLastGatewayHasRoomForEverybody` fail without the fixes. We did not stage these cases on real processes.
 The simulator's limit on each gateway now follows the record, and its limit on the round is unchanged.
-`gateway.TestBugFullDisksRefuseNobodyAsFull` and `TestBugTheLastGatewayOfSixRefusesNobodyAsFull` are expected failures.
+`gateway.TestBugTheLastGatewayOfSixRefusesNobodyAsFull` is an expected failure.
 
 **Cost.** In a flood, old connections have no quota of their own at a gateway that is listed, or that lacks the round's intake record. The record has one more optional field.
 A listed gateway that has not been upgraded keeps the quota that it has lent, so a flood could then exceed `max_uploads`. The intake logs keep their own limits.

@@ -10,18 +10,14 @@ import (
 	"github.com/harborline/deaddrop/internal/device/session/core"
 	"github.com/harborline/deaddrop/internal/lab/bubble"
 	"github.com/harborline/deaddrop/internal/lab/effort"
-	"github.com/harborline/deaddrop/internal/lab/knownbug"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
 )
 
 // Promise P37: without a flood, nobody is refused as full.
-func TestBugFullDisksRefuseNobodyAsFull(t *testing.T) {
+func TestFullDisksRefuseNobodyAsFull(t *testing.T) {
 	effort.SkipUnlessFull(t)
-	if knownbug.Fails(t, "was refused as full") {
-		return
-	}
 	const round = 4
 	bubble.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())

@@ -36,14 +36,16 @@ func refusedAfterTheDraw(s *server, uploads map[*client]wire.Request) error {
 }
 
 // P37: without a flood, nobody is refused as full.
-func TestBugFullDisksRefuseNobodyAsFull(t *testing.T) {
+func TestFullDisksRefuseNobodyAsFull(t *testing.T) {
 	withFixture(t, 2, 600, func(f *fixture) {
 		intake := nt.Must(record.NewAssignment(nt.Zoned("..", 2), []record.IntakeReplica{{Worker: 0}, {Worker: 1}}))
 		intake.DisksFull = true
 		f.override = func(endpoint string, _ uint64) ([]byte, bool) {
 			return record.Intake.Encode(intake), endpoint == "intake"
 		}
-		knownbug.FailsWith(f.T, refusedAsFull(f.start(0), 10))
+		if err := refusedAsFull(f.start(0), 10); err != nil {
+			f.Error(err)
+		}
 	})
 }
 
