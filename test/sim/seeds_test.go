@@ -24,6 +24,7 @@ var (
 	schedules = flag.Int("schedules", 0, "how many schedules to run, in place of those in "+seedsFile)
 	firstSeed = flag.Uint64("seed", 0, "with -schedules or -search: the first seed; a new one if zero")
 	same      = flag.Bool("same", false, "with -schedules: run the first seed every time")
+	harsh     = flag.Bool("harsh", false, "give every schedule the worst loss of datagrams that its kind must bear, so that rare failures are common")
 )
 
 const seedsFile = "testdata/seeds.txt"
