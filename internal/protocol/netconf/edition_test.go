@@ -105,7 +105,7 @@ func TestASignerKeepsWhatStillMatters(t *testing.T) {
 		"in place of one":     {old.Next(50, now), now, 2},
 		"a day on":            {old.Next(1e6, now.Add(netconf.BoardsKept)), now.Add(netconf.BoardsKept), 3},
 		"a week on":           {old.Next(1e6, now.Add(netconf.BoardsArchived)), now.Add(netconf.BoardsArchived), 2},
-		"keeps only a day":    {old.Next(1e6, now.Add(netconf.BoardsArchived)), now.Add(netconf.BoardsKept), 2},
+		"keeps only a day":    {old.Next(1e6, now.Add(netconf.BoardsArchived)), now.Add(netconf.BoardsKept), -1},
 		"signed a day later":  {old.Next(1e6, now), now.Add(netconf.BoardsKept), 3},
 		"forgets too soon":    {old.Next(1e6, now.Add(netconf.BoardsArchived)), now, -1},
 		"too soon":            {old.Next(20+netconf.Notice, now), now, -1},

@@ -64,7 +64,7 @@ func (d Configuration) sameReplicaCounts(other Configuration) bool {
 }
 
 // Follows checks that d may replace old. It must not change the configuration of any
-// round that is already planned, or is less than BoardsKept old.
+// round that is already planned, or drop an edition that Next would keep.
 func (d Configuration) Follows(old Configuration, now time.Time) error {
 	same := func(a, b Configuration) bool { return a.Digest() == b.Digest() }
 	all := old.before(d.From)
@@ -82,8 +82,8 @@ func (d Configuration) Follows(old Configuration, now time.Time) error {
 		return errIssueRounds
 	case d.From < soonest:
 		return fmt.Errorf("its first round, %d, is too soon; draft it again from round %d or later", d.From, soonest)
-	case kept < len(old.between(schedule.OldestBoard(now), d.From)) || kept > len(all) || !slices.EqualFunc(d.Earlier, all[len(all)-kept:], same):
-		return fmt.Errorf("it does not keep the editions before it; draft it again from edition %d", old.Edition)
+	case kept < len(old.Next(d.From, now).Earlier) || kept > len(all) || !slices.EqualFunc(d.Earlier, all[len(all)-kept:], same):
+		return fmt.Errorf("it does not keep the editions before it; draft it again from edition %d, with this release", old.Edition)
 	}
 	return nil
 }
