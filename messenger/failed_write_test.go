@@ -9,6 +9,7 @@ import (
 
 // failSyncs makes every sync fail, although the writes before it stay.
 func (u *user) failSyncs() {
+	u.store.WriteAncestry() // or the fault would meet that, and not the change
 	u.disk.set(func(at int64) error {
 		if at < 0 {
 			return errDisk

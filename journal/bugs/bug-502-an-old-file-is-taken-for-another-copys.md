@@ -17,4 +17,4 @@ A repair that undoes half of a write also removes an opening's last trace, so it
 
 **Cost.** None for a command, whose one extra write has only moved. A messenger still writes the ancestry as it starts to run, even if it has already, because the tests of privacy compare its writes from then on.
 
-**The last case.** The refusal could still happen if the ancestry's write failed, the very next write succeeded, and the opening then ended. A write now fails if the ancestry before it does. `TestAnOldMirrorIsNoForkAfterAFailedWrite` has that case, which we saw fail. So one failed write of the disk can now fail a command that used to succeed.
+**The last case.** The refusal could still happen if the ancestry's write failed, the very next write succeeded, and the opening then ended. A write now fails if the ancestry before it does. `TestAnOldMirrorIsNoForkAfterAFailedWrite` has that case, which we saw fail. The fixture `failSyncs` now writes the ancestry first, so that its fault meets the same write as before.
