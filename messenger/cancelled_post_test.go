@@ -49,7 +49,7 @@ func TestADeskSaysThatAnUnfinishedTipMayBeCancelled(t *testing.T) {
 	})
 }
 
-func TestBugADeskErasesThePiecesOfACancelledPost(t *testing.T) {
+func TestADeskErasesThePiecesOfACancelledPost(t *testing.T) {
 	effort.SkipUnlessFull(t)
 	withTable(t, "", func(b *tableFixture) {
 		b.listAndAccept()
@@ -71,7 +71,7 @@ func incompressible() (text string) {
 	return text
 }
 
-func TestBugADeskStopsAwaitingACancelledTip(t *testing.T) {
+func TestADeskStopsAwaitingACancelledTip(t *testing.T) {
 	effort.SkipUnlessFull(t)
 	withFixtureOver(t, false, func(b fixture) {
 		desk, source := b.create(Options{Desk: "Desk"}).start(), b.create(Options{}).start()

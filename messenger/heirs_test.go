@@ -329,7 +329,7 @@ func TestADeclinedReconnectionStillFollowsItsConversation(t *testing.T) {
 	}
 }
 
-func TestBugARestrictedReconnectionCoversTheNextOne(t *testing.T) {
+func TestARestrictedReconnectionCoversTheNextOne(t *testing.T) {
 	withRestrictedSource(t, func(h *newsroomHistory, first *modelled) {
 		second := h.reconnect(first)
 		check(h.desk.SetReaders(second.atDesk, []string{"Ana"}))
@@ -338,7 +338,7 @@ func TestBugARestrictedReconnectionCoversTheNextOne(t *testing.T) {
 	})
 }
 
-func TestBugARestrictionOutlastsAReconnectionThatTheDeskHasLost(t *testing.T) {
+func TestARestrictionOutlastsAReconnectionThatTheDeskHasLost(t *testing.T) {
 	withRestrictedSource(t, func(h *newsroomHistory, first *modelled) {
 		card := must(h.desk.Card())
 		check(h.desk.Close())

@@ -182,7 +182,7 @@ func loseBeforeLaterPosts(t *testing.T, later int) {
 	w.wantMissing(w.source, lost)
 }
 
-func TestBugALostPostIsNoticedAlthoughTheDeskFindsAllLaterOnesAgain(t *testing.T) {
+func TestALostPostIsNoticedAlthoughTheDeskFindsAllLaterOnesAgain(t *testing.T) {
 	loseBeforeLaterPosts(t, namedDelivered)
 	loseBeforeLaterPosts(t, trailLength-2)
 }
