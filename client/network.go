@@ -59,12 +59,14 @@ func (n *Network) Resumes() time.Time {
 	return resumes
 }
 
-// CheckExpiry returns ErrConfigurationExpired if the round that is open at t can carry no message,
-// ErrConfigurationExpiring in the 30 days before that, and otherwise nil.
+// CheckExpiry returns ErrConfigurationExpired or ErrKeyUnconfirmed if the round that is open at t can carry no
+// message, ErrConfigurationExpiring in the 30 days before the expiry, and otherwise nil.
 func (n *Network) CheckExpiry(t time.Time) error {
 	switch expires, _ := n.n.Expires(t); {
 	case n.n.Expired(n.RoundAt(t)):
 		return ErrConfigurationExpired
+	case n.n.Unleased(n.RoundAt(t)) != 0:
+		return ErrKeyUnconfirmed
 	case expires.Sub(t) < netconf.UserWarning:
 		return ErrConfigurationExpiring
 	}

@@ -35,7 +35,8 @@ func (m *Messenger) Health() Health {
 	}
 
 	inRounds := s.State == client.Connected || s.State == client.Slow
-	expired := m.net.CheckExpiry(m.clock.Now()) == client.ErrConfigurationExpired
+	expiry := m.net.CheckExpiry(m.clock.Now())
+	expired := expiry == client.ErrConfigurationExpired || expiry == client.ErrKeyUnconfirmed
 	deskFails := m.desk != nil && m.desk.Fails()
 	h.Working = inRounds && !expired && !s.ClockWrong && !deskFails && !m.writer.Hangs() && !m.hasFault()
 	return h

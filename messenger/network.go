@@ -117,6 +117,10 @@ func (m *Messenger) describeExpiry(s *Status) {
 	switch err, resumes := m.net.CheckExpiry(m.clock.Now()), m.net.Resumes(); {
 	case err == nil:
 		return
+	case err == client.ErrKeyUnconfirmed:
+		s.ExpiryWarning = "An operator's recent confirmation of its signing key has not arrived, so no message is sent or received. " +
+			"Messages wait, and leave by themselves once it arrives. If this warning stays, check this machine's clock and that it can make TCP connections. " +
+			"Then ask the operators: one may have withdrawn a stolen key, or not have upgraded yet."
 	case !resumes.IsZero():
 		s.ExpiryWarning = fmt.Sprintf("No message is sent or received between %s, when the network's configuration expires, and %s, when the next one begins.",
 			date, resumes.UTC().Format("2006-01-02 15:04 UTC"))

@@ -25,7 +25,7 @@ type Status struct {
 	VaultDamaged bool `json:"vaultDamaged,omitempty"`
 	// Warning is a sentence for the user about the most serious trouble, if there is any.
 	Warning string `json:"warning,omitempty"`
-	// Trouble names it for a program: "storage", "clock", "expired", "outdated", "offline" or "table".
+	// Trouble names it for a program: "storage", "clock", "expired", "outdated", "offline", "unconfirmed" or "table".
 	Trouble string `json:"trouble,omitempty"`
 }
 
@@ -64,6 +64,8 @@ func (r *Reader) warning(line client.Status) (trouble, sentence string) {
 		return "outdated", "This program and the network are of different versions: " + line.Err.Error() + "."
 	case line.State == client.Offline && line.Err != nil:
 		return "offline", "No gateway can be reached: " + line.Err.Error() + "."
+	case expiry == client.ErrKeyUnconfirmed:
+		return "unconfirmed", "An operator's recent confirmation of its key has not arrived. Messages wait until it does."
 	case r.readFailures.Load() >= failuresBeforeWarning:
 		return "table", "The servers that hold newsrooms' answers cannot be read. Check that this device can make TCP connections."
 	}

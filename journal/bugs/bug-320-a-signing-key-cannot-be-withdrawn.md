@@ -1,20 +1,25 @@
 # Bug 320: an operator cannot withdraw a stolen signing key alone
 
-**Open.**
+**Open in part.** It is fixed for a stolen signing key or replica, and open for a stolen operator folder.
 
-**Found by** a review of the journal. [privacy.md](../../docs/privacy.md#stolen-machines) described it, and the known issues did not.
+**Found by** a review of the journal, by a model.
 
-**How it shows.** Someone has the honest position's signing key, and controls the other two positions. They announce round keys of their own to a client, and so skip the honest noise and shuffle. Nothing shows that.
-Only an edition replaces the key, and they refuse to sign it. The client is exposed until its configuration expires, which is a year by default.
+**How it showed.** Someone has the honest position's signing key, and controls the other two positions. They announce round keys of their own to a client, and so skip the honest noise and shuffle. Nothing shows that.
+Only an edition replaced the key, and they refuse to sign it. The client was exposed until its configuration expired, which is a year by default.
 
-**Cause.** A client trusts a signing key until it hears otherwise, and the adversary controls all that it hears.
+**Cause.** A client trusted a signing key until it heard otherwise, and the adversary controls all that it hears.
 
-**The attempt.** We made `Adopt` remember a draft that one root has signed, and made `Route` refuse the signing key that this draft replaces. The test's check then held, and the package's other tests passed.
-With the draft withheld from the client, it took the stolen key's announcement as before. This adversary controls the client's links and would withhold it, so the change protected nobody from it. It would also let a draft that was signed and then abandoned stop clients. We undid it.
+**An attempt that failed.** We made `Adopt` remember a draft that one root has signed, and made `Route` refuse the signing key that this draft replaces. With the draft withheld, the client took the stolen key's announcement as before, so we undid it.
+A client from which a withdrawal is withheld receives exactly what it would if there had been no theft. So no message of withdrawal can fix this.
 
-**Why it is not fixed.** A client from which a withdrawal is withheld receives exactly what it would if there had been no theft. So no message of withdrawal can fix this.
-The fix is trust that lapses unless it is renewed: a key from the safe would certify each signing key for a few days, and the announcement would carry those certificates. That changes the announcement, so every client and server must upgrade together, and it needs a key that is used every few days but is not stolen with the operator folder. We did not build it.
+**Fix.** Trust now lapses unless it is renewed. Each replica's certificate holds a lease of the signing key, which ends with that certificate, after 7 days. From `rekey` on, no renewal extends the old key's lease.
+A client fetches the three leases from a gateway, and sends only idle onions in a round for which it lacks one. [The decision](../stolen-keys.md#leases) has the options.
 
-An operator can shorten the exposure today with `draft --expires`, at the price of more editions.
+**Tests.** `netconf.TestAnOperatorCanWithdrawItsSigningKeyAlone` replaces the expected failure, which gave the client a draft that this adversary would withhold. The new test withholds any part of the news, and demands the end within 7 days and not at once.
+`client.TestALineIdlesOnceASigningKeysLeaseHasEnded` and `operator.TestNoRenewalExtendsTheLeaseOfAReplacedKey` check the two ends. `released.TestAWithdrawnSigningKeyLapsesWithoutAnEdition` runs real programs on the fourth release's folders.
 
-**Tests.** `netconf.TestBugAnOperatorCanWithdrawItsSigningKeyAlone` is an expected failure.
+**Cost.** After a network's first six days, each run of a client fetches about 2.6 kB over TCP at its start, and again every two to four hours, together with the edition. A client that cannot make any TCP connection now sends no messages, and says so.
+If no edition begins within 7 days of `rekey`, messages wait until one does.
+
+**Left.** The thief of an operator folder has the issuer, and can renew the lease until the issuer or the configuration expires. Whatever key renews leases unattended is on that machine. Only the root key is elsewhere, and using it every week would take it out of the safe.
+`netconf.TestBugTheThiefOfAnIssuerCannotRenewAStolenKeysLease` is the expected failure. A client whose clock is set back to before the lease's end can be shown old rounds, as with the configuration's expiry. Clients of earlier releases ask for no lease.

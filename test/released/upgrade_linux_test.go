@@ -4,6 +4,7 @@ package released
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -51,7 +52,52 @@ func TestAnUpgradeLosesNothing(t *testing.T) {
 			n := startNetwork(t, r.unpack(t, ""), programs, 30*24*time.Hour)
 			n.everyOperator("operator", "renew")
 			n.everyOperator("status")
+			n.wantLinesToTalk()
 		})
+	})
+}
+
+// Position 3 replaces its signing key, and no edition follows. Its servers go on signing with the old key, as a thief could.
+func TestAWithdrawnSigningKeyLapsesWithoutAnEdition(t *testing.T) {
+	const day = 24 * time.Hour
+	programs := buildWithSettableClock(t)
+	f := fourth.unpack(t, "")
+
+	t.Run("on the day", func(t *testing.T) {
+		n := startNetwork(t, f, programs, 10*day)
+		n.everyOperator("operator", "renew")
+		n.until("rekey", func([]byte) bool { return true }, "deaddrop-server", "operator", "rekey", "--dir", "office3")
+		n.everyOperator("operator", "renew")
+		n.wantLinesToTalk()
+	})
+
+	t.Run("eight days later", func(t *testing.T) {
+		n := startNetwork(t, f, programs, 18*day)
+		n.everyOperator("operator", "renew")
+		n.everyOperator("status")
+		n.startMessengers("source")
+		n.await(func() error {
+			status, _ := n.command("deaddrop", "status", "--store", "source", "--json").Output()
+			if !bytes.Contains(status, []byte("confirmation of its signing key has not arrived")) || !bytes.Contains(status, []byte(`"connected"`)) {
+				return fmt.Errorf("the messenger says %s", status)
+			}
+			if !strings.Contains(n.text("p1/gateway0.log"), "the signing key of position 3 has no lease") {
+				return errors.New("the gateway does not name the position")
+			}
+			return nil
+		})
+	})
+}
+
+// wantLinesToTalk needs leases, if the network is over a week old.
+func (n *network) wantLinesToTalk() {
+	dir := n.t.TempDir()
+	n.start("talk.log", "lines", "claim", "office1/network.toml", dir)
+	n.await(func() error {
+		if !strings.Contains(n.text("talk.log"), "from left in round") {
+			return errors.New("no line got a message")
+		}
+		return nil
 	})
 }
 

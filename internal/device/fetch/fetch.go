@@ -36,7 +36,7 @@ const readTimeout = 20 * time.Second
 func Edition(ctx context.Context, n *netconf.Network, dial Dial, gateway int) (number int, err error) {
 	status, file, err := get(ctx, dial, gateway, wire.EditionPath)
 	if err == nil {
-		number, err = adopt(n, status, file)
+		number, _, err = adopt(n, status, file)
 	}
 	if err != nil {
 		return 0, fmt.Errorf("get the newest edition from gateway %d: %w", gateway, err)
@@ -44,25 +44,48 @@ func Edition(ctx context.Context, n *netconf.Network, dial Dial, gateway int) (n
 	return number, nil
 }
 
-func adopt(n *netconf.Network, status int, file []byte) (number int, err error) {
+// EditionAndLeases is like Edition, and gets the leases of the signing keys too, on the same connection. The number is zero
+// if no edition came. leased says that the leases last from one round to another. It depends only
+// on the two files, and not on what n held, so a client may let a gateway see that result.
+func EditionAndLeases(ctx context.Context, n *netconf.Network, dial Dial, gateway int, from, to uint64) (number int, leased bool) {
+	var status int
+	var edition, file []byte
+	use(ctx, dial, gateway, func(c *plainhttp.Conn) (err error) {
+		if status, edition, err = c.Get(wire.EditionPath, wire.MaxFile); err == nil {
+			_, file, err = c.Get(wire.LeasesPath, netconf.MaxLeaseFile)
+		}
+		return err
+	})
+
+	number, theirs, err := adopt(n, status, edition)
+	if err != nil {
+		number = 0
+	}
+	leases := n.ParseLeases(file)
+	n.TakeLeases(leases)
+	return number, leases.Lacking(n.Schedule, theirs, from) == 0 && leases.Lacking(n.Schedule, theirs, to) == 0
+}
+
+// adopt also returns the network as the file describes it, which is nil for the first edition.
+func adopt(n *netconf.Network, status int, file []byte) (number int, theirs *netconf.Network, err error) {
 	switch status {
 	case http.StatusNoContent:
-		return 1, nil
+		return 1, nil, nil
 	case http.StatusOK:
 	default:
-		return 0, statusError(status)
+		return 0, nil, statusError(status)
 	}
 
 	text, err := wire.UnpackEdition(file)
 	if err != nil {
-		return 0, err
+		return 0, nil, err
 	}
-	theirs, err := netconf.Parse(text)
+	theirs, err = netconf.Parse(text)
 	if err != nil {
-		return 0, errors.New("it is not an edition that the three roots have signed") // the cause could quote a stranger
+		return 0, nil, errors.New("it is not an edition that the three roots have signed") // the cause could quote a stranger
 	}
 	_, err = n.AdoptParsed(theirs)
-	return theirs.Newest().Edition, err
+	return theirs.Newest().Edition, theirs, err
 }
 
 // Revoked gets one gateway's list of revoked gateways, and returns it only if it has the given hash,
@@ -83,16 +106,25 @@ func Revoked(ctx context.Context, dial Dial, gateway int, hash [sha256.Size]byte
 
 // get makes one request, on a connection of its own.
 func get(ctx context.Context, dial Dial, gateway int, path string) (status int, file []byte, err error) {
+	err = use(ctx, dial, gateway, func(c *plainhttp.Conn) (err error) {
+		status, file, err = c.Get(path, wire.MaxFile)
+		return err
+	})
+	return status, file, err
+}
+
+// use opens a connection for some requests, and closes it after them.
+func use(ctx context.Context, dial Dial, gateway int, requests func(*plainhttp.Conn) error) error {
 	ctx, cancel := context.WithTimeout(ctx, 2*readTimeout)
 	defer cancel()
 	conn, err := dial(ctx, gateway)
 	if err != nil {
-		return 0, nil, err
+		return err
 	}
 	defer CloseSocket(conn)
 	defer context.AfterFunc(ctx, func() { CloseSocket(conn) })()
 
-	return plainhttp.New(conn).Get(path, wire.MaxFile)
+	return requests(plainhttp.New(conn))
 }
 
 // A statusError is a response that brought no file.

@@ -94,9 +94,12 @@ func (s *Session) fetchFiles(ctx context.Context, a core.Action) {
 		text, _ := fetch.Revoked(ctx, dial, a.Gateway, wanted.hash)
 		list, _ = netconf.ParseRevokedKeys(text)
 	}
-	edition, err := fetch.Edition(ctx, s.cfg.Net, dial, a.Gateway)
-	if err != nil {
-		edition = 0
+	var edition int
+	var leased bool
+	if a.Round == 0 {
+		edition, _ = fetch.Edition(ctx, s.cfg.Net, dial, a.Gateway)
+	} else {
+		edition, leased = fetch.EditionAndLeases(ctx, s.cfg.Net, dial, a.Gateway, s.cfg.Net.RoundAt(time.Now()), a.Round)
 	}
 
 	s.update(func(now time.Time) {
@@ -107,6 +110,8 @@ func (s *Session) fetchFiles(ctx context.Context, a core.Action) {
 		for _, c := range s.conns {
 			s.leaveIfRevoked(now, c)
 		}
+		s.noteSigned(s.lastKeyed)
+		s.machine.Leased(leased)
 		s.machine.Fetched(now, edition, s.revoked.lacking)
 
 		for gateway, statement := range s.revoked.unverified {

@@ -113,11 +113,17 @@ func (l *loop) fetchEdition(t *connection) {
 	l.pool.tasks.Go(func() {
 		ctx, cancel := context.WithTimeout(l.ctx, t.timeout)
 		defer cancel()
-		edition, err := fetch.Edition(ctx, l.g.net, dial, t.gateway)
-		if err != nil {
-			edition = 0
+		var edition int
+		var leased bool
+		if open := l.g.net.RoundAt(time.Now()); l.g.net.NeedsLeases(open) {
+			edition, leased = fetch.EditionAndLeases(ctx, l.g.net, dial, t.gateway, open, open)
+		} else {
+			edition, _ = fetch.Edition(ctx, l.g.net, dial, t.gateway)
 		}
-		l.report(t, func(c *client, at time.Time) { c.machine.Fetched(at, edition, false) })
+		l.report(t, func(c *client, at time.Time) {
+			c.machine.Leased(leased)
+			c.machine.Fetched(at, edition, false)
+		})
 		l.post(func() { l.connections-- })
 	})
 }

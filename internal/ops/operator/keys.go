@@ -43,6 +43,27 @@ func (o *Operator) Issuer() (*netconf.Issuer, error) {
 	return &netconf.Issuer{Position: o.Position, Cert: pair.Leaf, Key: private}, nil
 }
 
+// certifier is the issuer, with the signing key that it leases. From NewSigningKey on, that is the new one.
+func (o *Operator) certifier() (*netconf.Issuer, error) {
+	issuer, err := o.Issuer()
+	if err != nil {
+		return nil, err
+	}
+	n, err := o.Network()
+	if errors.Is(err, ErrNoNetwork) {
+		return issuer, nil
+	}
+	if err != nil {
+		return nil, err
+	}
+
+	inForce := n.Newest().Positions[o.Position-1].SigningKey
+	if issuer.SigningKey, err = o.nextSigningKey(inForce); err != nil {
+		issuer.SigningKey = inForce // the folder is a backup from before that key
+	}
+	return issuer, nil
+}
+
 func (o *Operator) delegate(root *netconf.Authority, now time.Time) error {
 	issuer, err := root.Delegate(now, netconf.IssuerLife)
 	if err != nil {
@@ -118,6 +139,7 @@ const takeSigningFile = "take " + SigningFile + " from a replica. Only if no rep
 
 // NewSigningKey puts a new key for announcements into the operator's part. The
 // replicas need SigningFile before an edition with that part is published.
+// No later renewal extends the old key's lease, so clients stop trusting that key even without the edition.
 // If the earlier issuers are revoked, the part says so too, so that the same edition tells clients.
 func (o *Operator) NewSigningKey() error {
 	keys, err := o.signingKeys()
@@ -264,7 +286,7 @@ func (o *Operator) enrolKey(id netconf.ID, dir string, now time.Time, life time.
 		return nil, err
 	}
 
-	issuer, err := o.Issuer()
+	issuer, err := o.certifier()
 	if err != nil {
 		return nil, err
 	}
@@ -329,7 +351,7 @@ func writeNodeFile(dir string, f config.File) error {
 
 // issue writes a new key and its certificate into a folder, and returns the latter.
 func (o *Operator) issue(id netconf.ID, dir string, now time.Time, life time.Duration) ([]byte, error) {
-	issuer, err := o.Issuer()
+	issuer, err := o.certifier()
 	if err != nil {
 		return nil, err
 	}
@@ -366,7 +388,7 @@ func (o *Operator) renew(now time.Time, life func(old *x509.Certificate) time.Du
 	if err != nil {
 		return nil, err
 	}
-	issuer, err := o.Issuer()
+	issuer, err := o.certifier()
 	if err != nil {
 		return nil, err
 	}

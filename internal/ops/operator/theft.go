@@ -85,7 +85,7 @@ func (o *Operator) RevokeIssuers(ctx context.Context, readmit []netconf.ID, now 
 		return err
 	}
 	// Revoking the known issuers by name as well takes them out of retiredDir.
-	if err := o.revoke(ctx, (*netconf.Issuer)(root), retired, renewals, now); err != nil {
+	if err := o.revoke(ctx, root.AsIssuer(), retired, renewals, now); err != nil {
 		return err
 	}
 	if netconf.Generation(issuer.Cert) > r.Unix {
@@ -168,7 +168,7 @@ func (o *Operator) rootCredentials(now time.Time) (*config.Node, error) {
 	if cfg.Net, err = o.ownRevocations(); err != nil {
 		return nil, err
 	}
-	signer := (*netconf.Issuer)(root)
+	signer := root.AsIssuer()
 	if cfg.TLS, err = signer.Issue(o.self(), now, netconf.NodeLife); err != nil {
 		return nil, err
 	}

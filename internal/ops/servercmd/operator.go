@@ -186,7 +186,8 @@ type operatorRekeyCommand struct {
 }
 
 func (operatorRekeyCommand) Help() string {
-	return examples("The signing key authenticates to clients each round's keys, and every replica has it. Replace it when one is stolen.", "rekey")
+	return examples("The signing key authenticates to clients each round's keys, and every replica has it. Replace it when one is stolen. "+
+		"Clients stop trusting the old key within 7 days, whatever the other operators do, so an edition with the new key must begin by then.", "rekey")
 }
 
 func (c operatorRekeyCommand) Run(ctx context.Context) error {
@@ -197,8 +198,18 @@ func (c operatorRekeyCommand) Run(ctx context.Context) error {
 			}
 		}
 
+		if err := o.NewSigningKey(); err != nil {
+			return cli.Answer{}, err
+		}
+		if _, err := o.Network(); err == nil {
+			if err := o.LeaseNewKey(ctx, time.Now()); err != nil {
+				cli.Notice("Warning: clients will not trust the new key until deaddrop-server operator renew has succeeded: %v.", err)
+			}
+			warnOfLeases(o)
+		}
+
 		keys := filepath.Join(o.Dir, operator.SigningFile)
 		text := "Copy " + keys + ", which is secret, to your replicas now.\nThe new key waits for an edition: draft one, or run deaddrop-server operator part for whoever does."
-		return cli.Answer{Value: map[string]string{"keys": keys}, Text: text}, o.NewSigningKey()
+		return cli.Answer{Value: map[string]string{"keys": keys}, Text: text}, nil
 	})
 }

@@ -14,7 +14,7 @@ import (
 )
 
 type lifeFlag struct {
-	Life time.Duration `default:"168h" help:"How long the certificates are valid. A node stops working that long after its last renewal."`
+	Life time.Duration `default:"168h" help:"How long the certificates are valid. A node stops working that long after its last renewal, and clients trust a stolen signing key for as long."`
 }
 
 // Validate is called by kong.
@@ -101,6 +101,7 @@ func renew(ctx context.Context, o *operator.Operator, life time.Duration) (cli.A
 	if n, err := o.Network(); err == nil && n.CheckExpiry(time.Now()) != nil {
 		cli.Notice("Warning: %v.", n.CheckExpiry(time.Now()))
 	}
+	warnOfLeases(o)
 	if err := o.CheckRevocationRoom(); err != nil {
 		cli.Notice("Warning: %v.", err)
 	}
@@ -113,6 +114,12 @@ func renew(ctx context.Context, o *operator.Operator, life time.Duration) (cli.A
 		fmt.Fprintf(&text, "%v, until %s\n", r.Node, r.Expires.Format(time.RFC3339))
 	}
 	return cli.Answer{Value: map[string]any{"renewed": renewed}, Text: text.String() + "Your replicas have the new certificates, and each node fetches its own."}, nil
+}
+
+func warnOfLeases(o *operator.Operator) {
+	if err := o.CheckLeases(time.Now()); err != nil {
+		cli.Notice("Warning: %v.", err)
+	}
 }
 
 type operatorIssuerCommand struct {

@@ -64,6 +64,13 @@ type Issuer struct {
 	Position int
 	Cert     *x509.Certificate
 	Key      ed25519.PrivateKey
+	// SigningKey, if set, is the public key that replicas' certificates lease; see lease.go.
+	SigningKey Bytes
+}
+
+// AsIssuer lets the root certify and revoke nodes itself.
+func (a *Authority) AsIssuer() *Issuer {
+	return &Issuer{Position: a.Position, Cert: a.Cert, Key: a.Key}
 }
 
 // Delegate makes an issuer.
@@ -82,14 +89,14 @@ func (a *Authority) Delegate(now time.Time, life time.Duration) (*Issuer, error)
 		return nil, fmt.Errorf("make issuer certificate: %w", err)
 	}
 	cert, err := x509.ParseCertificate(der)
-	return &Issuer{a.Position, cert, key}, err
+	return &Issuer{Position: a.Position, Cert: cert, Key: key}, err
 }
 
 // Issue makes a key and a certificate for a node. It ends no later than the issuer's own.
 // The certificate carries the newest of the given revocations of old issuers, if there is one.
 func (i *Issuer) Issue(id ID, now time.Time, life time.Duration, carry ...Revocation) (tls.Certificate, error) {
 	public, key, _ := ed25519.GenerateKey(nil)
-	chain, err := i.certify(id, public, now, life, carry)
+	chain, err := i.certify(id, &x509.Certificate{PublicKey: public}, now, life, carry)
 	if err != nil {
 		return tls.Certificate{}, err
 	}
@@ -104,10 +111,10 @@ func (i *Issuer) Renew(old *x509.Certificate, now time.Time, life time.Duration,
 	if err != nil {
 		return nil, err
 	}
-	return i.certify(id, old.PublicKey, now, life, carry)
+	return i.certify(id, old, now, life, carry)
 }
 
-func (i *Issuer) certify(id ID, public any, now time.Time, life time.Duration, carry []Revocation) ([][]byte, error) {
+func (i *Issuer) certify(id ID, old *x509.Certificate, now time.Time, life time.Duration, carry []Revocation) ([][]byte, error) {
 	if now.After(i.Cert.NotAfter) {
 		return nil, fmt.Errorf("the issuer expired on %s; make a new one with the root key", day(i.Cert.NotAfter))
 	}
@@ -122,7 +129,10 @@ func (i *Issuer) certify(id ID, public any, now time.Time, life time.Duration, c
 	if r, ok := NewestOldIssuers(carry); ok {
 		template.ExtraExtensions = []pkix.Extension{r.extension()}
 	}
-	der, err := x509.CreateCertificate(rand.Reader, template, i.Cert, public, i.Key)
+	if id.Role == Replica && i.SigningKey != nil {
+		template.ExtraExtensions = append(template.ExtraExtensions, leaseExtension(i.SigningKey, template.NotAfter, old, now))
+	}
+	der, err := x509.CreateCertificate(rand.Reader, template, i.Cert, old.PublicKey, i.Key)
 	if err != nil {
 		return nil, fmt.Errorf("issue certificate for %v: %w", id, err)
 	}

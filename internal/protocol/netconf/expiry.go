@@ -5,8 +5,8 @@ import (
 	"time"
 )
 
-// A configuration expires, so that a client which is kept from new editions does not trust a
-// stolen signing key for ever. Only clients enforce that. Servers run on, since they are how
+// A configuration expires, so that a client which is kept from new editions does not trust a stolen
+// issuer, and the leases that it signs, for ever. Only clients enforce that. Servers run on, since they are how
 // the next edition reaches the clients.
 
 const (

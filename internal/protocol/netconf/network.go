@@ -4,7 +4,7 @@
 //   - the schedule of rounds (schedule.go)
 //   - the table's servers and desks (table.go)
 //   - the nodes' names, certificates and revocations (id.go, cert.go, revoke.go, told.go)
-//   - the signed announcement of each round's keys (announce.go)
+//   - the signed announcement of each round's keys, and the leases of the keys that sign it (announce.go, lease.go)
 //
 // A Configuration is a parsed configuration file, which may be unsigned. A Network holds
 // only what all three positions signed, and never goes back to an earlier edition.
@@ -36,9 +36,10 @@ type Network struct {
 	// Lagging counts a client's lines that have been told of a later edition than Newest, and are about to fetch it.
 	Lagging atomic.Int32
 
-	roots [onion.Positions]*x509.Certificate
-	trust trust
-	known atomic.Pointer[verified]
+	roots  [onion.Positions]*x509.Certificate
+	trust  trust
+	leases heldLeases
+	known  atomic.Pointer[verified]
 
 	gateways atomic.Pointer[gatewayRing]
 

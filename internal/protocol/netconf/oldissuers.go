@@ -58,7 +58,7 @@ func (a *Authority) Promote(i *Issuer, generation int64) (*Issuer, error) {
 		return nil, fmt.Errorf("make issuer certificate: %w", err)
 	}
 	cert, err := x509.ParseCertificate(der)
-	return &Issuer{i.Position, cert, i.Key}, err
+	return &Issuer{i.Position, cert, i.Key, i.SigningKey}, err
 }
 
 // RevokeOldIssuers revokes every issuer of the given generation or an earlier one, except keep. That

@@ -1,16 +1,14 @@
 package netconf_test
 
 import (
-	"crypto/ed25519"
-	"crypto/rand"
 	"errors"
 	"testing"
 	"time"
 
+	"github.com/harborline/deaddrop/internal/lab/bubble"
 	"github.com/harborline/deaddrop/internal/lab/knownbug"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
-	"github.com/harborline/deaddrop/internal/protocol/onion"
 )
 
 func TestBugAnIssuersThiefDisplacesNoRevocation(t *testing.T) {
@@ -37,31 +35,19 @@ func TestBugAnIssuersThiefDisplacesNoRevocation(t *testing.T) {
 	knownbug.FailsWith(t, n.RevokeIfRoom(stolen.Revoke(enrol(stolen, "worker1.p1")[0], time.Now())))
 }
 
-// The other two operators do not sign the edition that replaces position 1's signing key.
-func TestBugAnOperatorCanWithdrawItsSigningKeyAlone(t *testing.T) {
-	n, f := nt.Found()
-	from := n.RoundAt(time.Now()) + 1000
-	d := n.Newest().Next(from, time.Now())
-	key, _, _ := ed25519.GenerateKey(nil)
-	d.Positions[0].SigningKey = netconf.Bytes(key)
-	d = nt.Sign(d, f)
-	clear(d.Signatures[1:])
-	n.Adopt(nt.Must(d.Marshal())) // it is no edition, but it shows that position 1 has given up the old key
+// The thief of an operator folder has the issuer too, and the other two operators keep the edition that ends it from a client.
+func TestBugTheThiefOfAnIssuerCannotRenewAStolenKeysLease(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		l := newLessors()
+		stolen := *l.issuers[2]
+		l.issuers[2] = issuer(l.founders, 3)
+		l.issuers[2].SigningKey = newSigningKey()
+		l.renewFor(30)
 
-	set := onion.KeySet{Network: n.ID, Round: from, Noise: uint32(n.Newest().Noise)}
-	for i := range set.Offers {
-		var key onion.PrivateKey
-		rand.Read(key[:])
-		set.Offers[i] = onion.Offer{Key: key.Public(), Shards: 2}
-	}
-	announcement := netconf.Announcement{Keys: set}
-	for i, key := range f.SigningKeys {
-		announcement.Signatures[i] = netconf.SignKeys(key, set)
-	}
-
-	var trusted error
-	if _, err := n.Route(announcement); err == nil {
-		trusted = errors.New("a client takes round keys that the withdrawn key has signed")
-	}
-	knownbug.FailsWith(t, trusted)
+		var trusted error
+		if l.client(l.file(), leaseFrom(&stolen)).Trusted(l.open()) {
+			trusted = errors.New("a month later, a client still trusts the withdrawn key")
+		}
+		knownbug.FailsWith(t, trusted)
+	})
 }

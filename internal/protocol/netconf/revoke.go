@@ -77,7 +77,7 @@ func (i *Issuer) Revoke(cert *x509.Certificate, now time.Time) Revocation {
 
 // Revoke revokes one node, or an issuer together with every node that it certified.
 func (a *Authority) Revoke(cert *x509.Certificate, now time.Time) Revocation {
-	return (*Issuer)(a).Revoke(cert, now)
+	return a.AsIssuer().Revoke(cert, now)
 }
 
 // A verifiedRevocation has a valid signature, and holds its signer's certificate.

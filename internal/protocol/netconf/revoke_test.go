@@ -20,6 +20,11 @@ func issuer(f *nt.Founders, position int) *netconf.Issuer {
 	return nt.Must(f.Authorities[position-1].Delegate(time.Now(), netconf.IssuerLife))
 }
 
+// asRoot lets an issuer try what only a root may do.
+func asRoot(i *netconf.Issuer) *netconf.Authority {
+	return &netconf.Authority{Position: i.Position, Cert: i.Cert, Key: i.Key}
+}
+
 func enrol(i *netconf.Issuer, name string) []*x509.Certificate {
 	return nt.Must(netconf.Chain(nt.Must(i.Issue(id(name), time.Now(), netconf.NodeLife))))
 }
@@ -38,7 +43,7 @@ func TestAnIssuerCertifiesOnlyItsOwnNodes(t *testing.T) {
 	if admits(n, enrol(own, "worker0.p2")) {
 		t.Error("an issuer certified another position's node")
 	}
-	below := nt.Must((*netconf.Authority)(own).Delegate(time.Now(), time.Hour))
+	below := nt.Must(asRoot(own).Delegate(time.Now(), time.Hour))
 	below.Cert.RawIssuer = nil
 	if chain := enrol(below, "worker0.p1"); admits(n, chain) || admits(n, append(chain, own.Cert)) {
 		t.Error("an issuer made an issuer, which its own revocation would not name")
@@ -181,7 +186,7 @@ func TestRevokingOldIssuers(t *testing.T) {
 	// Neither an issuer nor another root can make one, and a plain revocation cannot be turned into one.
 	relabelled := root.Revoke(stolen.Cert, now)
 	relabelled.OldIssuers = true
-	byIssuer := (*netconf.Authority)(stolen).RevokeOldIssuers(stolen.Cert, old.Unix)
+	byIssuer := asRoot(stolen).RevokeOldIssuers(stolen.Cert, old.Unix)
 	named := byIssuer
 	named.Issuer = stolen.Cert.Raw
 	byNeighbour := (&netconf.Authority{Position: 1, Key: f.Authorities[1].Key}).RevokeOldIssuers(stolen.Cert, old.Unix)
@@ -203,7 +208,7 @@ func TestRevokingOldIssuers(t *testing.T) {
 	if admits(n, enrol(ahead, "worker0.p1")) {
 		t.Error("an issuer that a fast clock dated is still valid")
 	}
-	if admits(n, enrol(nt.Must((*netconf.Authority)(stolen).Promote(stolen, old.Unix+1)), "worker0.p1")) {
+	if admits(n, enrol(nt.Must(asRoot(stolen).Promote(stolen, old.Unix+1)), "worker0.p1")) {
 		t.Error("an issuer can raise its own generation")
 	}
 	if !admits(n, replica) || !admits(n, enrol(next, "worker0.p1")) || !admits(n, enrol(issuer(f, 2), "worker0.p2")) {

@@ -19,6 +19,7 @@ import (
 //
 //	/edition        200  the newest edition, compressed with zlib
 //	                204  the network still has its first edition, which every client has
+//	/leases         200  the leases of the three signing keys; see netconf.Network.ParseLeases
 //	/revoked        200  the list of revoked gateways, whose hash is in the newest Statement
 //	/boards/ROUND   200  the number of pages (2 bytes), the signed summary, and the pages in order
 //	                206  the part of that file which a Range header asked for
@@ -29,6 +30,7 @@ import (
 //	                503  this gateway cannot serve boards now
 const (
 	EditionPath = "/edition"
+	LeasesPath  = "/leases"
 	RevokedPath = "/revoked"
 	BoardsPath  = "/boards/"
 

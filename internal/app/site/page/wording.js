@@ -36,6 +36,7 @@ export const trouble = (phase, status) => pick({
   storage: t("This device's storage is full or failing, so nothing new can be saved, and rounds may be missed. Make room, but do not clear this site's data."),
   clock: t("This device's clock seems to be wrong. Check its date and time."),
   expired: t("This site's list of servers has expired. A newer one arrives by itself, unless the servers have moved. Then the site's publisher must update it."),
+  unconfirmed: t("An operator of the network has not recently confirmed its key, so nothing is sent. Sending resumes by itself. Nothing that is saved is lost."),
   outdated: t("This site and the network run different versions. Reload the page. If this stays, the site's publisher must update it. Nothing that is saved is lost."),
   offline: t("The network cannot be reached. Check your connection. If that is fine, the network is down or blocked, or this site is too old to find it."),
   table: t("The servers that hold newsrooms' answers cannot be read, so an answer may be late."),

@@ -5,6 +5,10 @@ package core
 // stored, which would show which one it has. A fetch that leaves it behind is repeated at another gateway,
 // half as often each time, down to once in twenty periods. Every third goes inside TLS, since anyone on the path
 // can forge a plain response, and some firewalls pass nothing else.
+//
+// After a network's first days, each fetch asks for the leases of the signing keys too. The first is made at once,
+// since no message can be sent without them, and another every two to four hours. One whose leases do not outlast that
+// counts as failed. So the dates in a file never decide when the next comes, and cannot be used to mark a client.
 
 import "time"
 
@@ -14,6 +18,8 @@ const (
 	maxEditionLag = 8
 	// awaitedFetches is how many fetches may fail before Lags stops believing the Answers. The second is inside TLS.
 	awaitedFetches = 2
+	// leaseMargin is how long the leases that a fetch brings must last. It covers the wait for the next, and its repeats.
+	leaseMargin = 3 * renewalInterval
 )
 
 type files struct {
@@ -25,16 +31,27 @@ type files struct {
 	named              uint8   // the low byte of the edition in the latest Answer
 	wantsList          bool
 	fetching           bool
+	leased             bool // the last fetch brought leases that last
 }
 
 // noteEdition takes the edition of an Answer. While a network seems to be in its first, a run's fetch can wait.
 func (m *Machine) noteEdition(low uint8, gateway uint16) {
+	if m.named == 0 && m.fetches == 0 && m.fetched == 0 && m.needsLeases() && !m.congested() {
+		m.namedBy = witness(gateway + 1)
+		m.fetchAt = m.now // the starts of clients are spread already
+	}
 	m.named = low
 	if (m.fetched != 0 && uint8(m.fetched)-low > maxEditionLag) || (m.fetched == 0 && low != 1) {
 		m.namedBy = witness(gateway + 1)
 		m.fetchSoon()
 	}
+	if m.needsLeases() && !m.leased {
+		m.fetchSoon()
+	}
 }
+
+// needsLeases goes by the signed keys too, since the clock may be far behind.
+func (m *Machine) needsLeases() bool { return m.net.NeedsLeases(max(m.round, uint64(m.keyed))) }
 
 // Lags reports whether a fetch is about to bring an edition that is ahead of the stored one. Nothing that a gateway can see may depend on it.
 func (m *Machine) Lags(stored int) bool {
@@ -81,6 +98,9 @@ func (m *Machine) stepFiles() Action {
 		m.nextFetch = m.next(m.nextFetch)
 	}
 	a := Action{Kind: Fetch, Secure: m.fetches%3 == 1, Gateway: int(m.lastFetch - 1), Until: m.net.Genesis.Add(m.now + m.longestDial())}
+	if m.needsLeases() {
+		a.Round = m.round + uint64(leaseMargin/m.net.Period)
+	}
 	m.fetchAt = never
 	m.fetching = true
 	if m.fetches++; m.fetches > 100 {
@@ -89,17 +109,25 @@ func (m *Machine) stepFiles() Action {
 	return a
 }
 
+// Leased must precede Fetched if the Fetch named a round. It reports whether the leases that came last until that round.
+func (m *Machine) Leased(leased bool) { m.leased = leased }
+
 // Fetched reports the end of a Fetch. The edition is that of the file, if all three positions had signed it, and
 // otherwise zero. lacking says that the caller still lacks the list of revoked gateways.
 func (m *Machine) Fetched(now time.Time, edition int, lacking bool) {
 	m.advance(now)
 	m.fetching = false
-	if !lacking && (m.wantsList || edition > int(m.fetched)) {
+	unleased := m.needsLeases() && !m.leased
+	renewed := m.leased && uint8(edition)-m.named <= maxEditionLag
+	if !lacking && !unleased && (m.wantsList || renewed || edition > int(m.fetched)) {
 		m.fetches = 0
 	}
 	m.fetched = max(m.fetched, int32(edition))
 	m.wantsList = lacking
-	if lacking || m.fetched == 0 {
+	if m.leased {
+		m.fetchAt = m.after(renewalInterval)
+	}
+	if lacking || unleased || m.fetched == 0 {
 		m.fetchSoon()
 	}
 }

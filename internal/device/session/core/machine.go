@@ -79,7 +79,7 @@ const (
 	// Fail ends the request for Round with Err, which is ErrMissed.
 	Fail
 	// Fetch gets the newest edition and the list of revoked gateways from Gateway. Give up at
-	// Until, and report the result with Fetched.
+	// Until, and report the result with Fetched. Unless Round is zero, it gets the leases too; see Leased.
 	Fetch
 )
 

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/harborline/deaddrop/internal/protocol/board"
+	"github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
 
@@ -91,6 +92,23 @@ func (w *World) edition() int {
 	return w.Net.Newest().Edition
 }
 
+// LeaseFile has each position lease the signing keys of the present and later editions, from a given time.
+func (w *World) LeaseFile(now time.Time) (file []byte) {
+	for _, e := range w.Net.Since(w.Net.RoundAt(now)) {
+		for i, p := range e.Positions {
+			file = netconftest.AppendLease(file, w.founders.Authorities[i], p.SigningKey, now)
+		}
+	}
+	return file
+}
+
+func (w *World) leases() []byte {
+	if w.Leases != nil {
+		return w.Leases()
+	}
+	return w.LeaseFile(time.Now())
+}
+
 func (w *World) serveFiles(s *stream, conn net.Conn) {
 	for requests := bufio.NewReader(conn); ; {
 		conn.SetReadDeadline(time.Now().Add(4 * w.Net.Period))
@@ -105,6 +123,8 @@ func (w *World) serveFiles(s *stream, conn net.Conn) {
 		case w.Mode(s.gateway) != Up:
 		case path == wire.RevokedPath:
 			d.Respond(http.StatusOK, w.revokedKeys())
+		case path == wire.LeasesPath:
+			d.Respond(http.StatusOK, w.leases())
 		case path == wire.EditionPath && w.edition() == 1:
 			d.Respond(http.StatusNoContent, nil)
 		case path == wire.EditionPath:

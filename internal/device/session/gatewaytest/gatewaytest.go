@@ -76,6 +76,8 @@ type World struct {
 	DialOther func(ctx context.Context, network, address string) (net.Conn, error)
 	// WithholdEditions makes the gateways act as if the network had its first edition.
 	WithholdEditions bool
+	// Leases, if set, returns the file of leases. By default they have just been renewed.
+	Leases func() []byte
 	// CertificatesAhead moves the dates of the certificates that are issued from now on.
 	CertificatesAhead time.Duration
 

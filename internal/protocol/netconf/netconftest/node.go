@@ -15,7 +15,15 @@ import (
 
 // Issue has a root certify a node itself, with no issuer in between.
 func Issue(root *netconf.Authority, id netconf.ID, now time.Time, life time.Duration) (tls.Certificate, error) {
-	return (*netconf.Issuer)(root).Issue(id, now, life)
+	return root.AsIssuer().Issue(id, now, life)
+}
+
+// AppendLease adds a root's own lease of a signing key to a file of leases.
+func AppendLease(file []byte, root *netconf.Authority, key netconf.Bytes, now time.Time) []byte {
+	issuer := root.AsIssuer()
+	issuer.SigningKey = key
+	cert := Must(issuer.Issue(netconf.ID{Position: root.Position, Role: netconf.Replica}, now, netconf.NodeLife))
+	return netconf.AppendLeaseChain(file, cert.Certificate...)
 }
 
 // WriteNode saves a node's file in dir, beside its keys, and returns its path. The

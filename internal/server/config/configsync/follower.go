@@ -87,11 +87,14 @@ func (f *Follower) Run(ctx context.Context) {
 
 	self := f.node.ID
 	for position := 1; position <= onion.Positions; position++ {
-		if self.Role != netconf.Replica || position == self.Position {
-			continue
-		}
+		foreign := self.Role == netconf.Replica && position != self.Position
 		for _, id := range f.node.Net.All(position, netconf.Replica) {
-			wg.Go(func() { f.followForeign(ctx, id) })
+			if foreign {
+				wg.Go(func() { f.followForeign(ctx, id) })
+			}
+			if (foreign && self.Position == 1) || (self.Role == netconf.Gateway && position == 1) {
+				wg.Go(func() { f.followLeases(ctx, id) })
+			}
 		}
 	}
 	f.maintain(ctx)
@@ -212,7 +215,7 @@ func (f *Follower) maintain(ctx context.Context) {
 	for first := true; first || sleep.UntilTick(ctx, pollInterval); first = false {
 		problem := f.node.Reload()
 		f.node.Net.Recheck()
-		problem = errors.Join(problem, f.node.Persist(), f.node.CheckCertificate(), f.mismatches.err())
+		problem = errors.Join(problem, f.node.Persist(), f.node.CheckCertificate(), f.mismatches.err(), f.checkLeases())
 		if !first && !f.node.Fresh() {
 			problem = errors.Join(problem, errors.New("waiting to hear from a majority of the position's replicas"))
 		}
@@ -255,6 +258,7 @@ func (f *Follower) Serve(m *rpc.Mux) {
 		}
 		return f.respond(req.From, req.Body)
 	})
+	api.Leases.Serve(m, f.serveLeases)
 	api.Publish.Serve(m, f.handlePublish)
 }
 

@@ -119,6 +119,8 @@ func (s *Server) serve(w http.ResponseWriter, r *http.Request) {
 		s.serveBoard(w, r, round)
 	case r.URL.Path == wire.EditionPath:
 		s.serveEdition(w, r)
+	case r.URL.Path == wire.LeasesPath:
+		serveFile(w, r, bytes.NewReader(s.cfg.Net.LeaseFile()))
 	case r.URL.Path == wire.RevokedPath && s.cfg.Revoked != nil:
 		serveFile(w, r, bytes.NewReader(s.cfg.Revoked()))
 	default:
