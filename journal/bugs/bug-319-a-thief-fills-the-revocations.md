@@ -1,29 +1,21 @@
 # Bug 319: an issuer's thief can displace revocations
 
-**Open.**
+**Fixed.**
 
-**Found by** the developer who [raised the limit on revocations](../every-revocation.md).
+**Found by** the developer, a model, who [raised the limit on revocations](../every-revocation.md).
 
-**How it shows.** The thief of an operator folder signs 1,024 revocations with late dates. A node that the operator had revoked is admitted again, which breaks P70, and `revoke` is refused for lack of room.
-Both end with `revoke --old-issuers`, which a full list cannot hold up (`operator.TestAThiefWhoFillsTheReplicasTablesCannotHoldUpTheRecovery`). A displaced revocation that the restored folder does not know must then be made again by hand.
+**How it showed.** The thief of an operator folder signs 1,024 revocations with late dates. A node that the operator had revoked was admitted again, which broke P70.
+If the restored folder did not know of that revocation, the recovery then renewed the node's key under the new issuer, and said nothing.
 
-**Cause.** The list has a limit, and what it keeps must not depend on the order of arrival, or nodes would never agree.
+**Cause.** The list has a limit, and dropped what had no room. The thief and the operator sign with the same key, so no rule can prefer the operator's entries.
 
-**Why it has no fix.** The thief and the operator sign with the same key, so no rule can prefer the operator's entries.
+**An attempt that failed.** We made a node prefer the entries that it already holds. A node that got the flood first still admitted the revoked worker, and two nodes' lists differed for good, which leaves a gateway without ticket keys. We undid it.
 
-**The attempt.** We made a node prefer the entries that it already holds, after the root's. The revoked worker then stayed out at a node that had its revocation before the flood, but `revoke` was still refused.
-A node that got the flood first, as one with a new disk may, admitted that worker. The two nodes' lists still differed after ten exchanges, and `netconf.TestAFloodDisplacesOnlyItsOwnPosition` failed.
-A gateway takes ticket keys only from a replica with the same list, so such a difference would also leave it without new keys. We undid the change.
+**Fix.** A list that overflows fails safe. A node keeps one entry more than the limit, as proof of the overflow, and orders the entries by issuer, the latest first. The issuer of that last entry then counts as revoked, with all earlier ones, so no dropped revocation matters.
+Until `revoke --old-issuers`, nodes take no renewal. That command lists every node, and goes on only when each is revoked again or named in `--readmit`. [The decision](../stolen-keys.md#revocations) has the other options.
 
-We also considered these:
+**Tests.** `netconf.TestAnIssuersThiefDisplacesNoRevocation` was the expected failure, and now also checks that the later revocation holds. `netconf.TestNoFloodReadmitsAKeyOrHoldsUpANewIssuer` tries each of four issuers as the stolen one.
+`operator.TestTheRecoveryFromAnOverflowReadmitsNoRevokedNode` failed on the first form of the fix, in which a new issuer still renewed the revoked key. `netconf.TestAFloodDisplacesOnlyItsOwnPosition` now counts the one more entry.
 
-| rule | why it fails |
-|---|---|
-| Keep the oldest, or the newest issuer's. | The thief chooses its dates, and has the newest issuer. |
-| Keep one entry for each listed node, with its certificate. | The thief can certify any number of keys under that name. |
-| Treat an issuer that overflows the list as revoked. | That shuts out every honest node, and undoes the issuer's true revocations too. |
-| Sign every revocation with the root key. | It works, but every emergency and every retired machine would need the key from the safe. |
-
-Even the last would not shut the thief out, since it can give the revoked machine a new key.
-
-**Tests.** `netconf.TestBugAnIssuersThiefDisplacesNoRevocation` is an expected failure.
+**Cost.** The flood stops the position until the recovery. The thief could already do that, by revoking each node. A list that is exactly full has lost nothing, and `revoke` is still refused then, with the steps that empty it.
+A node of the fourth release refuses an overflowed list. The thief can still enrol keys of its own until the recovery, as with any stolen issuer.

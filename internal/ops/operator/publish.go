@@ -58,8 +58,8 @@ func (o *Operator) PublishRenewals(ctx context.Context, now time.Time) error {
 		return nil
 	}
 	if errors.Is(err, rpc.ErrConflict) {
-		if _, revoked, _ := o.revokedElsewhere(ctx, renewals, now); len(revoked) > 0 {
-			return revokedElsewhereError(revoked)
+		if theirs, revoked, _ := o.revokedElsewhere(ctx, renewals, now); len(revoked) > 0 {
+			return o.revokedElsewhereError(theirs, revoked)
 		}
 		err = fmt.Errorf("%w\nThey may hold certificates from another issuer. If your folder was stolen and you have a new issuer, go on with deaddrop-server operator revoke --old-issuers", err)
 	}
@@ -67,7 +67,7 @@ func (o *Operator) PublishRenewals(ctx context.Context, now time.Time) error {
 }
 
 // revokedElsewhere lists the nodes whose keys this folder renews although the replicas hold a
-// revocation of them. Either the folder is an old backup, or a thief has used the issuer.
+// revocation of them. Either the folder is an old backup, or a thief has used the issuer. If their list has overflowed, that may be any.
 // It also returns the network with all their revocations. With an error, some may be missing.
 func (o *Operator) revokedElsewhere(ctx context.Context, renewals []netconf.Bytes, now time.Time) (theirs *netconf.Network, ids []netconf.ID, err error) {
 	cfg, _, err := o.credentials(renewals, now)
@@ -86,17 +86,22 @@ func (o *Operator) revokedElsewhere(ctx context.Context, renewals []netconf.Byte
 			return nil, nil, fmt.Errorf("a certificate in %s is damaged; restore it from the folder's backup", o.path(certsDir))
 		}
 		id, _ := netconf.Named(chain[0])
-		if errors.Is(theirs.CheckStillValid(id, chain[:1]), netconf.ErrRevoked) {
+		if theirs.Overflowed(o.Position) || errors.Is(theirs.CheckStillValid(id, chain[:1]), netconf.ErrRevoked) {
 			ids = append(ids, id)
 		}
 	}
 	return theirs, ids, incomplete
 }
 
-func revokedElsewhereError(ids []netconf.ID) error {
+func (o *Operator) revokedElsewhereError(theirs *netconf.Network, ids []netconf.ID) error {
 	var names []string
 	for _, id := range ids {
 		names = append(names, ShortName(id))
+	}
+	if theirs.Overflowed(o.Position) {
+		return fmt.Errorf("a thief has overflowed the replicas' list of revocations, so they cannot tell which nodes you had revoked. "+
+			"Make a new issuer, and revoke each node again that you have revoked since this folder was backed up. "+
+			"Then name only the others in deaddrop-server operator revoke --old-issuers --readmit %s", strings.Join(names, ","))
 	}
 	return fmt.Errorf("the replicas hold revocations of keys that this folder still renews, and those end with the issuer that signed them. "+
 		"If you have enrolled such a node again since, and its machine is safe, copy its cert.pem over its file in certs. "+

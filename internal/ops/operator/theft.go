@@ -243,7 +243,7 @@ func (o *Operator) checkReplicas(ctx context.Context, present *netconf.Issuer, r
 	theirs, revoked, err := o.revokedElsewhere(ctx, renewals, now)
 	revoked = slices.DeleteFunc(revoked, func(id netconf.ID) bool { return slices.Contains(readmit, id) })
 	if len(revoked) > 0 {
-		return 0, revokedElsewhereError(revoked)
+		return 0, o.revokedElsewhereError(theirs, revoked)
 	}
 	if err != nil {
 		return 0, fmt.Errorf("%w\nIf they run, they may have revoked this folder's issuer; run deaddrop-server operator issuer first", err)

@@ -21,8 +21,10 @@ import (
 const (
 	// MaxRevocations is the most that one position can have in force, which is one for each node of the
 	// largest position. Its operator and its replicas refuse more; see RevokeIfRoom. Only a thief or a corrupt
-	// position gets past them, and then the root's are kept first, and then the newest.
+	// position gets past them, and then the list overflows; see overflow.go.
 	MaxRevocations = 1024
+	// MaxHeld is the most that a node holds for one position. The last one shows the overflow.
+	MaxHeld = MaxRevocations + 1
 
 	// maxSigners limits their issuers in the same way, because each may cost 30 kB to parse.
 	maxSigners    = 256
@@ -126,7 +128,7 @@ func revokes(list []verifiedRevocation, chain []*x509.Certificate) bool {
 	if len(chain) > 0 && revokesKey(list, chain[0]) {
 		return true
 	}
-	return len(chain) > 1 && rootRevokes(list, chain[1])
+	return len(chain) > 1 && (rootRevokes(list, chain[1]) || overflowEnds(list, chain[1]))
 }
 
 func revokesKey(list []verifiedRevocation, node *x509.Certificate) bool {
@@ -182,8 +184,8 @@ func (n *Network) Revoke(list ...Revocation) error {
 	return nil
 }
 
-// RevokeIfRoom is like Revoke, but if any revocation would be dropped for lack of room, it applies only
-// the root's and returns ErrNoRoom. Those always apply, because they are what ends a thief's flood.
+// RevokeIfRoom is like Revoke, but if a list would overflow, it applies only the root's and returns
+// ErrNoRoom. Those always apply, because they are what ends a thief's flood. After an overflow, there is always room.
 func (n *Network) RevokeIfRoom(list ...Revocation) error {
 	fresh, err := n.verifyNew(list)
 	if err != nil {
@@ -193,7 +195,8 @@ func (n *Network) RevokeIfRoom(list ...Revocation) error {
 	n.trust.enforcing.Lock()
 	defer n.trust.enforcing.Unlock()
 	for i := range fresh {
-		if all := inForce(slices.Concat(n.trust.list(i+1), fresh[i])); len(withinLimits(all)) < len(all) {
+		all := inForce(slices.Concat(n.trust.list(i+1), fresh[i]))
+		if full := len(all) > MaxRevocations || len(withinLimits(all)) < len(all); full && !n.Overflowed(i+1) {
 			fresh[i] = slices.DeleteFunc(fresh[i], func(v verifiedRevocation) bool { return !v.byRoot() })
 			err = ErrNoRoom
 		}
@@ -220,7 +223,7 @@ func (n *Network) verifyNew(list []Revocation) (fresh [onion.Positions][]verifie
 
 		// An honest node never holds more than this.
 		counts[r.Position-1]++
-		if counts[r.Position-1] > MaxRevocations {
+		if counts[r.Position-1] > MaxHeld {
 			return fresh, errors.New("too many revocations of one position at once")
 		}
 
@@ -258,7 +261,7 @@ func (n *Network) enforce(fresh [onion.Positions][]verifiedRevocation) {
 	n.trust.mu.Lock()
 	defer n.trust.mu.Unlock()
 	for i, list := range n.trust.revoked {
-		n.trust.enforced[i] = revokedKeysOf(list)
+		n.trust.enforced[i] = revokedKeysOf(list[:min(len(list), MaxRevocations)])
 	}
 }
 
@@ -268,8 +271,14 @@ func inForce(list []verifiedRevocation) []verifiedRevocation {
 	list = slices.DeleteFunc(list, func(v verifiedRevocation) bool {
 		return !v.byRoot() && (rootRevokes(byRoot, v.signer) || time.Now().After(v.signer.NotAfter))
 	})
+	now := time.Now()
 	slices.SortFunc(list, func(a, b verifiedRevocation) int {
-		return cmp.Or(cmp.Compare(min(len(a.Issuer), 1), min(len(b.Issuer), 1)), cmp.Compare(b.Unix, a.Unix), bytes.Compare(a.Signature, b.Signature))
+		return cmp.Or(
+			cmp.Compare(min(len(a.Issuer), 1), min(len(b.Issuer), 1)),
+			compareIssuers(b.signer, a.signer, now),
+			cmp.Compare(b.Unix, a.Unix),
+			bytes.Compare(a.Signature, b.Signature),
+		)
 	})
 	return slices.CompactFunc(list, func(a, b verifiedRevocation) bool { return a.same(b.Revocation) })
 }
@@ -281,7 +290,7 @@ func withinLimits(list []verifiedRevocation) []verifiedRevocation {
 		if !signers[string(v.Issuer)] {
 			signers[string(v.Issuer)] = true
 		}
-		if i == MaxRevocations || len(signers) > maxSigners {
+		if i == MaxHeld || len(signers) > maxSigners {
 			return slices.Clone(list[:i]) // so that the rest can be collected
 		}
 	}

@@ -117,7 +117,7 @@ func TestAFloodDisplacesOnlyItsOwnPosition(t *testing.T) {
 			}
 		}
 	}
-	if got := n.Revocations(); len(got) != 1+netconf.MaxRevocations || !reflect.DeepEqual(got, other.Revocations()) {
+	if got := n.Revocations(); len(got) != 1+netconf.MaxHeld || !reflect.DeepEqual(got, other.Revocations()) {
 		t.Errorf("%d are kept, or they depend on the order of arrival", len(got))
 	}
 	if admits(n, stolen) || admits(n, enrol(old, "worker0.p2")) {

@@ -128,6 +128,9 @@ func (n *Node) adoptRenewal(der []byte, stored bool) error {
 	if id.Position != n.ID.Position || (id != n.ID && !holdsAll) {
 		return fmt.Errorf("%v has no use for the certificate of %v", n.ID, id)
 	}
+	if n.Net.Overflowed(id.Position) {
+		return errors.New("the list of revocations has overflowed, so a restored folder may be renewing a revoked key")
+	}
 
 	r := &n.renewals
 	r.mu.Lock()

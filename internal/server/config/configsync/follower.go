@@ -322,9 +322,8 @@ func (f *Follower) checkInForce(update Update) error {
 	if n, err := netconf.Parse(update.Configuration); err == nil && n.Newest().Hash() != f.node.Net.Newest().Hash() {
 		return errors.New("another configuration, as new or newer, is in force")
 	}
-	held := f.node.Net.Revocations()
 	for _, r := range update.Revocations {
-		if !slices.ContainsFunc(held, func(h netconf.Revocation) bool { return slices.Equal(h.Signature, r.Signature) }) {
+		if !f.node.Net.InForce(r) {
 			return errors.New("a revocation has no force: its issuer has expired or is revoked, or the list is full")
 		}
 	}

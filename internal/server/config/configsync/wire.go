@@ -93,7 +93,7 @@ func (a *syncResponse) decode(body []byte) error {
 	for !s.Empty() {
 		var position, oldIssuers uint8
 		var unix uint64
-		if len(a.Revocations) == onion.Positions*netconf.MaxRevocations {
+		if len(a.Revocations) == onion.Positions*netconf.MaxHeld {
 			return errMalformed
 		}
 		if !s.ReadUint8(&position) || !s.ReadUint8(&oldIssuers) || oldIssuers > 1 || !s.ReadUint64(&unix) {

@@ -37,7 +37,7 @@ func TestAHostileMessageCostsLittleMemory(t *testing.T) {
 
 func TestTheLargestAnswerFitsAndSurvives(t *testing.T) {
 	sent := syncResponse{Stale: true, Update: Update{Configuration: make([]byte, netconf.MaxFile)}}
-	for i := range 3 * netconf.MaxRevocations {
+	for i := range 3 * netconf.MaxHeld {
 		sent.Revocations = append(sent.Revocations, netconf.Revocation{
 			Position: 1 + i%3, OldIssuers: i%2 == 0, Unix: int64(i - 1), Key: make([]byte, 32), Issuer: make([]byte, 600), Signature: make([]byte, 64),
 		})
