@@ -56,6 +56,7 @@ func endpoints(p int) map[string][]rpc.Group {
 
 		"/config":  append(own(worker, gateway, table, operator), rpc.Group{Position: 1, Role: replica}, rpc.Group{Position: 2, Role: replica}, rpc.Group{Position: 3, Role: replica}),
 		"/publish": own(operator),
+		"/leases":  append(own(gateway), rpc.Group{Position: 1, Role: replica}),
 
 		"/secret/R": own(replica, worker), "/share/R": own(replica), "/rejoin": own(replica),
 		"/epochshare/R": own(replica), "/expiry": own(gateway), "/exclusions/R/0": own(gateway), "/loss/R/0": own(gateway), "/load": own(gateway),

@@ -111,6 +111,7 @@ var (
 	// The longest message holds a configuration, all revocations in under 600 kB, and a
 	// position's renewed certificates in under 1.6 MB.
 	ConfigSync = define[None]("/config", 256, 5*netconf.MaxFile, Caller{netconf.Replica, Any}, workers, gateways, tables, operators)
+	Leases     = define[None]("/leases", 0, netconf.MaxLeaseFile, Caller{netconf.Replica, First}, gateways)
 	Publish    = define[None]("/publish", 5*netconf.MaxFile, 0, operators)
 
 	records = map[string]Endpoint[uint64]{
