@@ -11,7 +11,7 @@ import (
 	"github.com/harborline/deaddrop/internal/protocol/convo"
 )
 
-// Bug 41. The desk's machine is off for nine days, and then gets no round's keys.
+// Bug 41. The desk's machine is off for nine days, and then gets no round's keys, and reaches no table server.
 func TestBugWithheldKeysCannotHideTheTimeThatADeskWasOff(t *testing.T) {
 	if knownbug.Fails(t, "still has the first day's key") {
 		return

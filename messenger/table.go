@@ -136,6 +136,7 @@ func (m *Messenger) listedBy(round uint64, fingerprint string) bool {
 func (m *Messenger) useTable(r *run) {
 	servers := lookup.New(lookup.Config{
 		Net: m.net.Configuration(), Dial: r.dial, Proxied: r.proxied, AwaitQuiet: r.slots.Await, Now: m.clock.Now, Random: m.env.Random,
+		Passed: m.clock.Vouch,
 	})
 	var publishing sync.WaitGroup
 	defer publishing.Wait()

@@ -1,5 +1,7 @@
 # Bug 41: a corrupt position 1 could make a desk keep its dated keys
 
+**Open in part.**
+
 **Found by** the independent reviews of privacy and of the recorded defects at commit 4cd39cd.
 
 **How it showed.** Gateways served the boards, and called every outcome expired, or refused every upload, or withheld the rounds' keys. A desk that was seized ten days later gave away a deleted tip.
@@ -21,12 +23,15 @@ macOS and Windows could do the same. That is not built, because we could not tes
 **A third review found** that a container's time namespace shifts the monotonic clock under the same boot ID. A store that moved into one took the shift for time that had passed, so a clock that was ahead could erase keys early.
 Readings are now compared only if their shifts are equal (`TestAShiftedClockIsNotTakenForTimeThatHasPassed`). Two running clones of one virtual machine still look like one boot, and nothing that we read tells them apart.
 
+**A fifth review found** that the argument below had assumed that a messenger talks only to gateways. It also reads the table, so [the permits of positions 2 and 3](../stolen-keys.md#time-from-the-table) now raise the bound, and position 1 alone can no longer hide the time for which a device was off (`TestPosition1CannotHideTheTimeThatADeskWasOff`, `TestOneOtherPositionsWordErasesNoKey`).
+That has two costs. Those two positions together can erase keys early on a device whose clock is ahead. And a desk that returns while only the gateways are out of reach now begins to use up its time for catching up, as it already did if keys came and boards did not.
+
 **Cost.** One write for each line every 20 rounds, while no outcomes come. Whoever has a store and its passphrase learns the ID of the boot in which it last ran, and can find that in the machine's logs. Backups leave it out (`TestABackupNamesNoBoot`).
 
 **Left, because the desk cannot tell the cases apart.**
 
-- Time for which the desk was off counts only once signed keys come, and a desk that never had any keeps its keys. Until then it sees the same as a desk whose clock has jumped ahead, and erasing would destroy the keys of days to come, which its published card names. The user is warned.
-  There is no third source of time: a messenger talks only to gateways, so position 1 can withhold whatever the others sign. Erasing only the past days' keys is no safer, since a clock that is ahead calls today a past day.
+- Time for which the desk was off counts only once signed keys or those permits come, and a desk that never had any keeps its keys. Until then it sees the same as a desk whose clock has jumped ahead, and erasing would destroy the keys of days to come, which its published card names. The user is warned.
+  That takes position 1 and one other, a network without table servers, or whoever blocks the links. Erasing only the past days' keys is no safer, since a clock that is ahead calls today a past day.
   A clock that counts sleep would not help: the system takes that time from the hardware clock, which may be the wrong one. The expected failure is `TestBugWithheldKeysCannotHideTheTimeThatADeskWasOff`.
 - A withheld board keeps its day's key until that board expires, which is at most a day. The board may as well be on a gateway that is down, and only that key opens its knocks.
   Whatever can open the missing board can open the day's others, so no fix is possible with one X25519 key a day. Erasing the key would lose knocks whenever a gateway is down at midnight, and a key for each round would make a card 17 MB.

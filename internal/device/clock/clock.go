@@ -2,16 +2,18 @@
 // writes nothing: its caller saves the State.
 //
 // The machine's clock may be wrong in either direction, and may be set at any moment. Gateways
-// may lie, or say nothing. Two things can be believed:
+// may lie, or say nothing. Three things can be believed:
 //
 //   - A round's keys are signed by all three positions, and an honest one signs only shortly
 //     before the round. So signed keys, and the outcome of an onion that was built with them, give
 //     a lower bound on the true time. Gateways can withhold them, but cannot forge them.
+//   - Positions 2 and 3 sign an issue of the table only shortly before it begins, and no gateway can withhold that. A
+//     client asks only for the issue that its clock shows, so a false one takes both positions and a clock that is ahead.
 //   - The monotonic clock measures how long the messenger has run, and on Linux also the time between
 //     two runs in one boot. It misses the time for which the machine was off or asleep, so it also
 //     gives only a lower bound.
 //
-// Keys are erased only by the sum of the two, which is saved. The machine's clock hides a disappearing
+// Keys are erased only by the latest signed time plus the monotonic clock, which is saved. The machine's clock hides a disappearing
 // message, which can be undone. The message is erased only once that sum has reached its expiry, or
 // the messenger has run for its lifetime.
 package clock
@@ -90,6 +92,7 @@ type Clock struct {
 
 	mu           sync.Mutex
 	state        State
+	vouched      time.Time // see Vouch
 	ticks        int
 	tickedAt     time.Time // for its monotonic reading; zero unless the clock is started
 	reading      time.Time // the machine's time at the last tick, without a monotonic reading
@@ -112,6 +115,13 @@ func (c *Clock) Confirm(round uint64) {
 	for was := c.confirmed.Load(); was < round; was = c.confirmed.Load() {
 		c.confirmed.CompareAndSwap(was, round)
 	}
+}
+
+// Vouch takes a time that the table servers have shown to have passed. It counts from the next tick.
+func (c *Clock) Vouch(passed time.Time) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.vouched = later(c.vouched, passed)
 }
 
 // Confirmed is the latest round that was given to Confirm.
@@ -317,7 +327,7 @@ func (c *Clock) advance(signed uint64) {
 	c.tickedAt = tickedAt
 	c.state.Ran += ran
 	c.state.Uptime.Awake += ran
-	c.state.Passed = later(c.passedAfter(ran), known).UTC()
+	c.state.Passed = later(c.passedAfter(ran), later(known, c.vouched)).UTC()
 
 	if now.Sub(c.reading).Abs() > c.net.Period() {
 		c.steadySince = now

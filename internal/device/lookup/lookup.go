@@ -37,6 +37,9 @@ type Config struct {
 	Now func() time.Time
 	// Random, if set, replaces crypto/rand in choosing times and servers. Only New reads it. Shares never come from it.
 	Random io.Reader
+	// Passed, if set, is told a time that has passed if position 2 or 3 is honest, whenever both have shown their permits.
+	// It must not block. Position 1 is not needed, since it can already withhold the rounds' keys.
+	Passed func(time.Time)
 	// ByLocator says that Choose returns a table.Locator in place of an ID.
 	ByLocator bool
 }

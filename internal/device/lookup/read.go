@@ -30,7 +30,11 @@ func (c *Client) read(ctx context.Context, choose Choose, awaitBegin func(), use
 	connected, hangUp := context.WithTimeout(ctx, times.ReadTimeout())
 	defer hangUp()
 
-	if err := a.connect(connected, used); err != nil {
+	err := a.connect(connected, used)
+	if c.cfg.Passed != nil && a.links[1] != nil && a.links[2] != nil {
+		c.cfg.Passed(times.Propose(a.issue).Add(-c.cfg.Net.Period)) // the period allows for their clocks
+	}
+	if err != nil {
 		return Result{Err: err}
 	}
 	heads, err := a.commonHeads()
