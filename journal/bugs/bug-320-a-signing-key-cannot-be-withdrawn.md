@@ -18,7 +18,7 @@ A client fetches the three leases from a gateway, and sends only idle onions in 
 **Tests.** `netconf.TestAnOperatorCanWithdrawItsSigningKeyAlone` replaces the expected failure, which gave the client a draft that this adversary would withhold. The new test withholds any part of the news, and demands the end within 7 days and not at once.
 `client.TestALineIdlesOnceASigningKeysLeaseHasEnded` and `operator.TestNoRenewalExtendsTheLeaseOfAReplacedKey` check the two ends. `released.TestAWithdrawnSigningKeyLapsesWithoutAnEdition` runs real programs on the fourth release's folders.
 
-**Cost.** After a network's first six days, each run of a client fetches about 2.6 kB over TCP at its start, and again every two to four hours, together with the edition. A client that cannot make any TCP connection now sends no messages, and says so.
+**Cost.** After a network's first six days, each run of a client fetches 2.4 kB over TCP at its start, and again every two to four hours, together with the edition. A client that cannot make any TCP connection now sends no messages, and says so.
 If no edition begins within 7 days of `rekey`, messages wait until one does.
 
 **Left.** The thief of an operator folder has the issuer, and can renew the lease until the issuer or the configuration expires. Whatever key renews leases unattended is on that machine. Only the root key is elsewhere, and using it every week would take it out of the safe.

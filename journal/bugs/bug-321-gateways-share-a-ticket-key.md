@@ -19,6 +19,9 @@ We undid the change. It would not have been enough either: all gateways also sha
 - A ticket with a part for each gateway does not fit into a datagram, and the gateway that makes it would still know every part.
 - Signing each response costs a signature for each request, and a new version of the protocol.
 
+**Two more attempts** are in [the decision on stolen keys](../stolen-keys.md#the-shared-ticket-key). An envelope under each gateway's own X25519 key needs no round trip, so the first way above is not the only one of its kind. It made a client's requests cost a gateway nearly three times as much, and a thief on the path still links a client, by dropping its datagrams until it tries the stolen gateway.
+Believing only signed denials kept clients that an overload had left out from learning so.
+
 A client that uses `--tls-only` or a proxy sends no datagrams, and authenticates each gateway by its own certificate.
 
 **Tests.** `gateway.TestBugOneGatewaysKeyOpensNoOtherGatewaysTicket` is an expected failure.
