@@ -53,6 +53,8 @@ type ledgerReplaceCommand struct {
 	File   string   `arg:"" help:"A replica's TOML file."`
 	From   uint64   `help:"The first round of the new ledger. Give the same on all the replicas."`
 	Stolen []string `placeholder:"REPLICA" help:"The replicas that may have been stolen or broken into, such as replica1,replica3, or none. Give the same on all the replicas. Without it, the command asks."`
+
+	ClockIsRight bool `help:"State that this machine's clock is right, so that any commit of a round that has not closed is forged, and may be dropped."`
 }
 
 func (ledgerReplaceCommand) Help() string {
@@ -82,7 +84,13 @@ func (c ledgerReplaceCommand) Run(ctx context.Context) error {
 	if err := c.checkFrom(cfg, now); err != nil {
 		return err
 	}
-	return ledger.Replace(node.LedgerDir(cfg), c.From, cfg.Net.RoundAt(now), cfg.ID.Index, stolen...)
+	open := cfg.Net.RoundAt(now)
+	if !c.ClockIsRight && !slices.Contains(stolen, cfg.ID.Index) {
+		if err := ledger.CheckClock(node.LedgerDir(cfg), open); err != nil {
+			return err
+		}
+	}
+	return ledger.Replace(node.LedgerDir(cfg), c.From, open, cfg.ID.Index, stolen...)
 }
 
 func (c ledgerReplaceCommand) checkFrom(cfg *config.Node, now time.Time) error {

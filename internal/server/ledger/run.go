@@ -94,7 +94,11 @@ func (l *Ledger) runOnce(ctx context.Context) error {
 		return err
 	}
 	if d.Epoch < mv.epoch { // Replace was run only on the others
-		if err := saveCommits(l.cfg.Dir, min(mv.epoch, l.cfg.openRound()), nil); err != nil {
+		open := min(mv.epoch, l.cfg.openRound())
+		if err := CheckClock(l.cfg.Dir, open); err != nil {
+			return err
+		}
+		if err := saveCommits(l.cfg.Dir, open, nil); err != nil {
 			return err
 		}
 		if err := l.offerSaved(mv.epoch); err != nil {

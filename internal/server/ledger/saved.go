@@ -134,6 +134,23 @@ func Replace(dir string, lowWater, open uint64, self int, stolen ...int) error {
 	return err
 }
 
+// CheckClock returns an error if dir holds a commit of the round that is open by this machine's clock, or of a later one.
+// Either the clock is slow or the commit is forged. Only the operator can tell which, and Replace assumes the latter.
+func CheckClock(dir string, open uint64) error {
+	s, _ := readSaved(dir) // Replace reports a fault of the disk
+	s.commits.addRecent(dir)
+	if epoch, found := latestLedger(dir); found {
+		file, _ := os.ReadFile(datadir.ToBackendFileName(dataDir(dir, epoch)))
+		maps.Copy(s.commits, commitsIn(file))
+	}
+
+	if last := slices.Max(append(s.commits.rounds(), 0)); last >= open {
+		return fmt.Errorf("this replica has a commit of round %d, but its clock says that round %d is still open; set the clock and try again. "+
+			"If the clock is right, a thief has forged that commit, so run \"deaddrop-server ledger replace\" here with --clock-is-right", last, open)
+	}
+	return nil
+}
+
 // emptyFolder deletes everything in dir but its lock.
 func emptyFolder(dir string) error {
 	entries, err := os.ReadDir(dir)
@@ -174,11 +191,7 @@ func saveCommits(dir string, open uint64, stolen []int) error {
 		s.Open = open
 	}
 
-	recent := namesIn(dir, recentPrefix)
-	for _, name := range recent {
-		stored, _ := os.ReadFile(filepath.Join(dir, name))
-		s.commits.add(stored)
-	}
+	s.commits.addRecent(dir)
 	if epoch, found := latestLedger(dir); found {
 		data := dataDir(dir, epoch)
 		if isInUse(data) {
@@ -208,7 +221,7 @@ func saveCommits(dir string, open uint64, stolen []int) error {
 	}
 
 	// A forged record among these must not count later, when its round has passed.
-	for _, name := range recent {
+	for _, name := range namesIn(dir, recentPrefix) {
 		if err := os.Remove(filepath.Join(dir, name)); err != nil {
 			return err
 		}
@@ -232,6 +245,14 @@ func (all commitRecords) add(stored []byte) {
 	}
 	if round, ok := commitRound(&kv); ok && intact(&kv) && isCommit(valueOf(&kv)) {
 		all[round] = valueOf(&kv)
+	}
+}
+
+// addRecent takes the commits in the files of noteRecent.
+func (all commitRecords) addRecent(dir string) {
+	for _, name := range namesIn(dir, recentPrefix) {
+		stored, _ := os.ReadFile(filepath.Join(dir, name))
+		all.add(stored)
 	}
 }
 

@@ -295,3 +295,76 @@ func TestOneSlowClockDropsNoCommitAtAReplacement(t *testing.T) {
 	c.closeAll(70, 100)
 	c.wantOutcomes(69, map[uint64]string{3: committed, 30: committed, 45: unknown})
 }
+
+// Every replica's clock is slow. Replace would take round 30's commit for forged, wherever the folder holds it.
+func TestSlowClocksAreNoticedBeforeAReplacement(t *testing.T) {
+	effort.SkipUnlessFull(t)
+	t.Parallel()
+	c := bootCluster(t)
+	c.commit(2, 3, 30)
+	c.stop(c.all...)
+	c.restore(0, "")
+	c.restore(1, "")
+	wantRefusal := func(i int, where string) {
+		t.Helper()
+		for open := uint64(1); open < 40; open++ {
+			if err := CheckClock(c.cfg[i].Dir, open); (err != nil) != (open <= 30) {
+				t.Errorf("with the commit in %s and round %d open, the error is %v", where, open, err)
+			}
+		}
+	}
+
+	check(t, os.MkdirAll(c.cfg[0].Dir, 0o700))
+	c.plant(0, 30, record.Ended{Committed: true})
+	wantRefusal(0, "a recent file")
+	for _, name := range namesIn(c.cfg[2].Dir, recentPrefix) {
+		check(t, os.Remove(filepath.Join(c.cfg[2].Dir, name)))
+	}
+	wantRefusal(2, "the database")
+	check(t, CheckClock(c.cfg[1].Dir, 1))
+
+	for i := range replicas {
+		check(t, Replace(c.cfg[i].Dir, 50, 31, i))
+	}
+	wantRefusal(2, "the saved file")
+	c.start(c.all...)
+	c.closeAll(52, 100)
+	c.wantOutcomes(51, map[uint64]string{3: committed, 30: committed})
+}
+
+// The command was run only on the replicas that lost their disks, and every clock is slow.
+func TestAReplicaThatWasNotToldDropsNoCommitUnderASlowClock(t *testing.T) {
+	effort.SkipUnlessFull(t)
+	t.Parallel()
+	c := bootCluster(t)
+	open := c.cfg[2].openRound()
+	ahead, epoch := open+1000, open+2000
+	c.commit(2, ahead)
+	c.stop(c.all...)
+	for i := range 2 {
+		c.restore(i, "")
+		check(t, Replace(c.cfg[i].Dir, epoch, open, i))
+	}
+
+	c.start(0, 1)
+	if err := c.runUntilItFails(2); err == nil || !strings.Contains(err.Error(), "set the clock") {
+		t.Fatalf("the replica ended with %v", err)
+	}
+	check(t, Replace(c.cfg[2].Dir, epoch, ahead+1, 2))
+	c.start(2)
+	c.closeAll(epoch+2, 100)
+	c.wantOutcomes(epoch+1, map[uint64]string{ahead: committed})
+}
+
+func (c *cluster) runUntilItFails(i int) error {
+	c.start(i)
+	n := c.node(i)
+	select {
+	case err := <-n.done:
+		n.done <- nil // for stop
+		c.stop(i)
+		return err
+	case <-c.within(patience).Done():
+		return nil
+	}
+}
