@@ -63,6 +63,8 @@ P17 was called held, and the loss of both copies of a reply was listed as a cost
 Reading every file each 120 rounds shortens the time in which that can happen, and no scrub can end it. Only a third copy in a third zone would. That takes half as much disk again, and a position of three zones could then commit no round while one is down.
 The client is told *expired* and an alert fires, so nobody gets a wrong reply, and the messenger sends again. A board survives on its gateways.
 
+*Later:* a third copy is now made after the commit, which needs no third zone to commit ([bug 1120](bugs/bug-1120-a-damaged-copy-and-a-lost-zone.md)).
+
 ## A lost zone and an old disk
 
 The same holds for the ledger. A commit needs only a majority of the replicas, and a lost zone with one old disk can be all of that majority, unless five replicas are in five zones. In one run, 15 committed rounds became *expired* in this way. None was called *aborted*.
@@ -76,3 +78,5 @@ We reasoned about rules that would keep them, and built none. A position must co
 | Also log the commit on the workers that hold its replies | The same two faults can take both of those. It helps only with four copies of every reply, which doubles a transfer that each round waits for. |
 
 So P17 and P79 are listed as broken for this cause too. Five replicas in five zones keep the commit.
+
+*Later:* every worker now keeps each commit, and not only its holders ([bug 1121](bugs/bug-1121-a-lost-zone-and-an-old-disk.md)).

@@ -14,14 +14,15 @@ One database is enough, because closing a round is final. A round is left out if
 
 **What was rejected.** Asking for a majority of the replicas would import nothing in the usual case, in which most disks are lost.
 
+**The second fix.** A new ledger also [asks the workers](../third-copies-and-witnesses.md#open-rounds) from which round on they have stored no replies. No round commits before workers in two zones have, so a round is imported as aborted if all the workers that cannot deny it are in one zone.
+
 **What remains, and why.**
 
-- A round that no surviving database has closed stays *expired*. A majority could have committed it without the survivors, and then lost their disks. The surviving disks are the same in both histories, so *aborted* would be false in one. Reading the logs of three intact disks does not help either, because `ledger replace` is also the remedy when those may have been restored from copies.
+- A round that no surviving database has closed stays *expired* if workers in two zones have stored it, have restarted since, or are silent. A majority could have committed it without the survivors, and then lost their disks. The surviving disks are the same in both histories, so *aborted* would be false in one. Reading the logs of three intact disks does not help either, because `ledger replace` is also the remedy when those may have been restored from copies.
 - After `--stolen`, no abort is imported. The thief could have deleted a commit through Raft, which looks like an abort on every disk.
 - Only the latest 1,024 stalls are imported.
 
-So the run with the 542 onions would end as it did.
-
-**Tests.** `ledger.TestAbortsOutlastAReplacement`, `TestAnyDoubtKeepsAnAbortFromBeingImported` and `TestTheEvidenceFitsOneAnswer`. `TestBugARoundThatALostLedgerLeftOpenIsCalledAborted` is expected to fail.
+**Tests.** `ledger.TestAbortsOutlastAReplacement`, `TestAnyDoubtKeepsAnAbortFromBeingImported` and `TestTheEvidenceFitsOneAnswer`. For the second fix, `TestARoundThatALostLedgerLeftOpenIsCalledAborted`, `TestWitnessesNeverDenyACommit` and `e2e.TestANewLedgerLearnsFromTheWorkersWhatNoReplicaKnows`.
+`ledger.TestBugAnOpenRoundIsCalledAbortedAfterTheWorkersRestart` is expected to fail.
 
 **Cost.** The file `evidence1` has one more optional field. If the only surviving folder was tampered with and nobody noticed, it can now make a round whose commit is gone *aborted*, just as it could already forge a commit.

@@ -1,6 +1,6 @@
 # Bug 296: claims wait while the last copy of their replies gives read errors
 
-**Open.** No fix is possible that does not give up replies which may be intact.
+**Open in part.** A [third copy](bug-1120-a-damaged-copy-and-a-lost-zone.md) now ends the wait with the true reply. If that is lost too, no fix is possible that does not give up replies which may be intact.
 
 **Found by** an independent test with disk faults.
 
@@ -14,4 +14,4 @@ A limit between that test's 28 commits and this one's 35 would pass both, and wo
 
 **What ends the wait.** The round lapses, the disk recovers, or the operator deletes the file that the log names, as the runbook for DeaddropDataLost says.
 
-**Test.** `sim.TestBugAClaimEndsIfTheLastCopyCannotBeRead` is expected to fail.
+**Tests.** `sim.TestAClaimEndsIfNeitherHoldersCopyCanBeRead` stages the faults that were found. `sim.TestBugAClaimEndsIfTheLastCopyCannotBeRead` also empties the third disk, and is expected to fail.

@@ -1,6 +1,6 @@
 # Bug 337: after `ledger replace`, a dead gateway holds up readers of boards
 
-**Open.**
+**Open in part.** The rounds between two ledgers are now [known to have aborted](../third-copies-and-witnesses.md#open-rounds) if the workers kept running, so the replicas sign that and any gateway serves it. The rest of this page applies to the rounds that [stay unknown](bug-210-aborts-lost-with-a-ledger.md).
 
 **Found by** an independent test of the operators' tools, on real processes, at commit 6c501405.
 

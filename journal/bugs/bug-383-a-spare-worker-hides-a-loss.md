@@ -1,6 +1,6 @@
 # Bug 383: a spare worker that was switched off hid a loss
 
-**Open in part:** see [the last section](#open-a-spare-worker-that-is-to-return).
+**Fixed.**
 
 **Found by** an independent test of the servers under disk faults, on real processes.
 
@@ -29,10 +29,12 @@ A worker that is down, and that served in the round's edition or since, still de
 
 **Cost.** A drained worker with an empty disk now waits for one retention, like any other.
 
-## Open: a spare worker that is to return
+## A spare worker that is to return
 
-Once an edition that returns a drained worker to service has been published, `record.Sources` lists that worker, even before the edition begins. If it is still switched off, a loss is not reported, and its claims get no answer, until it is started. `status` names it as silent.
+Once an edition that returned a drained worker to service had been published, `record.Sources` listed that worker, even before the edition began. If it was still switched off, a loss was not reported, and its claims got no answer.
 
-Counting only the editions that have begun was considered and rejected. A node judges that by its own clock. With a slow one, it would leave out a worker that has returned and may hold the last copy, and so call a stored reply *expired*.
+Counting only the editions that have begun was at first rejected. A node judged that by its own clock, and with a slow one it would leave out a worker that has returned and may hold the last copy.
 
-The expected failure is `entry.TestBugASpareWorkerIsNoSourceUntilItsReturnBegins`.
+**Fix.** An edition counts once it has begun by either the node's own clock or the time that the replicas have agreed. Both would have to be slow to hide a copy. Workers that an edition adds are judged in the same way, where only the node's own clock counted before.
+
+**Test.** `entry.TestASpareWorkerIsNoSourceUntilItsReturnBegins` was the expected failure, and now also checks each slow clock.

@@ -203,8 +203,12 @@ func TestAFloodOfKnocksThenALostDisk(t *testing.T) {
 	b.must(errors.Join(os.RemoveAll(first.Data()), os.Mkdir(first.Data(), 0o700), first.Start()))
 	b.wipeGateways()
 	b.checkNotes(b.read(), desk, notes)
-	kept := len(slices.DeleteFunc(ended.ReplyReplicas, func(pair [2]int) bool { return !slices.Contains(pair[:], first.ID.Index) }))
-	b.await("the pages were restored", func() bool { return len(b.pages(first.ID.Index)) == kept })
+	for page, pair := range ended.ReplyReplicas {
+		name := filepath.Join(first.Data(), durable.Name(boardstore.PageFile, b.round, page))
+		if slices.Contains(pair[:], first.ID.Index) {
+			b.await("the page was restored", func() bool { return slices.Contains(b.pages(first.ID.Index), name) })
+		}
+	}
 	second.Kill()
 	b.wipeGateways()
 	b.checkNotes(b.read(), desk, notes)

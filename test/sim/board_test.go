@@ -315,7 +315,7 @@ func TestAWipedWorkerGetsBackABoardThatOnlyTheLedgerKnewOf(t *testing.T) {
 		w.change(func() { w.start(last) })
 		time.Sleep(5 * period)
 		w.change(func() {
-			if after := w.filesOf(netconf.Worker, boardstore.PageFile+"-1-"); len(before) != 6 || len(after) != 6 {
+			if after := w.filesOf(netconf.Worker, boardstore.PageFile+"-1-"); len(before) != 6 || len(after) != 9 {
 				t.Errorf("the copies were %v, and are %v", before, after)
 			}
 			w.stop(w.nodes[workers[1]])

@@ -31,6 +31,7 @@ func withAHungSource(t *testing.T, commitsKept int) {
 		clear(keepers[0].files)
 		keepers[1].readsHang.Store(true)
 		w.start(keepers[0])
+		w.loseThirdCopy(keepers)
 	}
 	afterUnfetchedCommit(t, commitsKept, fail, func(ctx context.Context, t *testing.T, w *world, keepers [2]*node, _ *sender) {
 		tables := func(prefix string) (names []string) {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -40,6 +41,10 @@ func withKeptFile(t *testing.T, then func(c keptCase)) {
 				o, knock, outcome := serversUpload(w, true)
 				told := <-outcome
 				w.sleepUntil(2*period + period/3)
+				_, keepers := serversKeepers(w, o)
+				w.change(func() { // the cases are about the holders' copies
+					maps.DeleteFunc(w.thirdOf(keepers).files, func(name string, _ []byte) bool { return strings.HasPrefix(name, kind) })
+				})
 				then(keptCase{w, t, o, kind, map[string][]byte{"page": knock[:], "replies": told.Reply[:]}[kind]})
 			})
 		})

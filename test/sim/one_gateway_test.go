@@ -62,17 +62,18 @@ func (w *world) stopAllGatewaysButOne() {
 }
 
 func TestOneGatewayEndsTheWaitForALostReply(t *testing.T) {
-	wipeBoth := func(w *world, keepers [2]*node) {
+	wipeAll := func(w *world, keepers [2]*node) {
 		for _, n := range keepers {
 			w.stop(n)
 			clear(n.files)
 			w.start(n)
 		}
+		w.loseThirdCopy(keepers)
 	}
-	afterUnfetchedCommit(t, 0, wipeBoth, func(_ context.Context, t *testing.T, w *world, _ [2]*node, client *sender) {
+	afterUnfetchedCommit(t, 0, wipeAll, func(_ context.Context, t *testing.T, w *world, _ [2]*node, client *sender) {
 		w.stopAllGatewaysButOne()
 		time.Sleep(2 * period)
-		wantStatus(t, "after both disks were lost", w.claimAnew(1, client.parcel), wire.Expired)
+		wantStatus(t, "after all three disks were lost", w.claimAnew(1, client.parcel), wire.Expired)
 	})
 }
 

@@ -200,6 +200,7 @@ func TestADamagedPageIsNotCopied(t *testing.T) {
 			damaged.files[page] = file // it has been repaired meanwhile
 			clear(intact.files)
 			w.start(intact)
+			w.loseThirdCopy([2]*node{damaged, intact})
 		})
 		w.wipeGateways()
 		if boxes, err := w.newReader().Read(ctx, 1); boxes != nil || err != fetch.ErrExpired {

@@ -9,11 +9,13 @@ import (
 
 	"github.com/harborline/deaddrop/internal/device/session"
 	"github.com/harborline/deaddrop/internal/device/session/core"
+	"github.com/harborline/deaddrop/internal/host/durable"
 	"github.com/harborline/deaddrop/internal/lab/bubble"
 	"github.com/harborline/deaddrop/internal/lab/effort"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
+	"github.com/harborline/deaddrop/internal/protocol/record"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 	"github.com/harborline/deaddrop/internal/server/entry"
 )
@@ -174,8 +176,13 @@ func TestRepairIsRepeatedSoonAfterAFullDisk(t *testing.T) {
 
 		time.Sleep(3 * time.Second)
 		w.do(func() {
-			if tables := w.filesOf(netconf.Worker, entry.RepliesFile+"-1-"); len(tables) != 6 {
-				w.violate("three shards have the reply tables %v", tables)
+			ended, _ := record.Outcome.Decode(w.value(1, 1, string(record.Outcome)))
+			for shard := range 3 {
+				for _, id := range record.Workers(ended.ReplyReplicas[shard][:]...) {
+					if !w.nodes[id].has(durable.Name(entry.RepliesFile, 1, shard)) {
+						w.violate("%v lacks the reply table of shard %d", id, shard)
+					}
+				}
 			}
 		})
 	})

@@ -20,11 +20,11 @@ import (
 	"github.com/harborline/deaddrop/internal/server/health"
 )
 
-// Both workers of a reply lose their disks. They must say so, and its client must stop waiting without being told
+// All three workers of a reply lose their disks. They must say so, and its client must stop waiting without being told
 // that its onion was left out. When one of the disks comes back after all, the reply must get both copies again.
 func TestALostReplyIsReportedAndEndsItsClientsWait(t *testing.T) {
 	var disk map[string][]byte
-	wipeBoth := func(w *world, keepers [2]*node) {
+	wipeAll := func(w *world, keepers [2]*node) {
 		disk = maps.Clone(keepers[0].files)
 		for _, n := range keepers {
 			w.stop(n)
@@ -32,8 +32,9 @@ func TestALostReplyIsReportedAndEndsItsClientsWait(t *testing.T) {
 			n.recorder = health.NewRecorder(n.net, n.id)
 			w.start(n)
 		}
+		w.loseThirdCopy(keepers)
 	}
-	afterUnfetchedCommit(t, 0, wipeBoth, func(ctx context.Context, t *testing.T, w *world, keepers [2]*node, client *sender) {
+	afterUnfetchedCommit(t, 0, wipeAll, func(ctx context.Context, t *testing.T, w *world, keepers [2]*node, client *sender) {
 		time.Sleep(2 * period)
 		wantStatus(t, "a client that kept asking", client.told(), wire.Expired)
 		for _, n := range keepers {
@@ -83,7 +84,7 @@ func TestABoardLapsesOnlyWithItsCommitRecord(t *testing.T) {
 		time.Sleep(4 * period)
 		w.commitOnions(ctx, fewCommits-1)
 		time.Sleep(2 * period)
-		wantCopies("one commit before it lapses", 4, 2)
+		wantCopies("one commit before it lapses", 6, 2)
 		if err := w.read(ctx, w.newReader(), 1); err != nil {
 			t.Errorf("one commit before it lapses, a reader got %v", err)
 		}

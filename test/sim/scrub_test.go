@@ -3,6 +3,7 @@ package sim
 import (
 	"bytes"
 	"context"
+	"slices"
 	"testing"
 	"time"
 
@@ -50,11 +51,13 @@ func TestAWorkerReadsItsOldTablesBeforeItIsReady(t *testing.T) {
 	})
 }
 
-// A worker has found its copy damaged, and cannot fetch the other. It must not say that the other may be restarted.
+// A worker has found its copy damaged, and cannot fetch another. It must not say that the other may be restarted.
 func TestAWorkerWithADamagedCopyIsNotReady(t *testing.T) {
 	withKeptFile(t, func(c keptCase) {
 		named := c.having()
-		between := &cut{blocks: func(from, to netconf.ID) bool { return from == named[0].id && to == named[1].id }}
+		between := &cut{blocks: func(from, to netconf.ID) bool {
+			return from == named[0].id && to.Position == 1 && to.Role == netconf.Worker && to != from
+		}}
 		c.change(func() { c.cuts[between] = true })
 		serversFlip(c.world, named[0], c.kind, c.wanted)
 		time.Sleep(4 * period)
@@ -67,8 +70,8 @@ func TestAWorkerWithADamagedCopyIsNotReady(t *testing.T) {
 
 		c.change(func() { delete(c.cuts, between) })
 		c.awaitCaughtUp()
-		if having := len(c.having()); having != 2 {
-			c.t.Errorf("the workers are ready, and have %d intact copies", having)
+		if having := c.having(); !slices.Contains(having, named[0]) || !slices.Contains(having, named[1]) {
+			c.t.Errorf("the workers are ready, and a holder lacks its copy; %d are intact", len(having))
 		}
 	})
 }

@@ -63,7 +63,7 @@ func TestAReplyLapsesOnlyByCommits(t *testing.T) {
 
 		time.Sleep(4 * period)
 		w.commitOnions(ctx, 1)
-		if got := tables(); len(got) != 4 {
+		if got := tables(); len(got) != 6 {
 			t.Errorf("after the repair, the copies of two tables are %v", got)
 		}
 
@@ -125,7 +125,7 @@ func TestAReplyOutlastsTheLedgersMemoryOfEmptyRounds(t *testing.T) {
 			if w.ledgers[0].keptFrom <= 2 {
 				t.Error("the ledger has forgotten nothing, so this tests nothing")
 			}
-			if got := w.filesOf(netconf.Worker, entry.RepliesFile+"-1-"); len(got) != 4 {
+			if got := w.filesOf(netconf.Worker, entry.RepliesFile+"-1-"); len(got) != 6 {
 				t.Errorf("after the repair, the copies of two tables are %v", got)
 			}
 		})

@@ -72,13 +72,14 @@ func TestAReplyOutlastsAnOutageOfBothItsWorkers(t *testing.T) {
 	})
 }
 
-// One worker stops, and the other loses its disk. Every replica and gateway restarts during the outage.
-// Afterwards the client must get its reply, and the table its second copy.
+// One worker stops, and the others lose their disks. Every replica and gateway restarts during the outage.
+// Afterwards the client must get its reply, and the table its other copies.
 func TestAReplyOutlastsAnOutageOfItsOnlyCopy(t *testing.T) {
 	fail := func(w *world, keepers [2]*node) {
 		stopBoth(w, keepers)
 		clear(keepers[1].files)
 		w.start(keepers[1])
+		w.loseThirdCopy(keepers)
 	}
 	afterUnfetchedCommit(t, 0, fail, func(ctx context.Context, t *testing.T, w *world, keepers [2]*node, client *sender) {
 		w.commitOnions(ctx, 28)
@@ -93,7 +94,7 @@ func TestAReplyOutlastsAnOutageOfItsOnlyCopy(t *testing.T) {
 		time.Sleep(4 * period)
 		wantStatus(t, "a client that kept asking", client.told(), wire.Replied)
 		w.do(func() {
-			if got := w.filesOf(netconf.Worker, entry.RepliesFile+"-1-"); len(got) != 4 {
+			if got := w.filesOf(netconf.Worker, entry.RepliesFile+"-1-"); len(got) != 6 {
 				t.Errorf("after the repair, the copies of two tables are %v", got)
 			}
 		})
@@ -140,6 +141,7 @@ func TestAReplyOutlastsFailingReads(t *testing.T) {
 				stopBoth(w, keepers)
 				failTableReads(keepers[0])
 				other(keepers[1])
+				w.loseThirdCopy(keepers)
 				w.start(keepers[0])
 				w.start(keepers[1])
 			}
@@ -153,7 +155,23 @@ func TestAReplyOutlastsFailingReads(t *testing.T) {
 	}
 }
 
-// The last copy has a bad sector. Nothing tells that from the fault of the test above.
+// One holder's copy has a bad sector, and the other holder has lost its disk. The third copy ends the wait.
+func TestAClaimEndsIfNeitherHoldersCopyCanBeRead(t *testing.T) {
+	fail := func(w *world, keepers [2]*node) {
+		stopBoth(w, keepers)
+		failTableReads(keepers[0])
+		clear(keepers[1].files)
+		w.start(keepers[0])
+		w.start(keepers[1])
+	}
+	afterUnfetchedCommit(t, 0, fail, func(ctx context.Context, t *testing.T, w *world, _ [2]*node, client *sender) {
+		w.commitOnions(ctx, 2)
+		wantStatus(t, "a client that kept asking", client.told(), wire.Replied)
+	})
+}
+
+// The third copy is lost too, which is outside the fault model once it has been made. Nothing tells the last copy's bad
+// sector from the fault of TestAReplyOutlastsFailingReads.
 func TestBugAClaimEndsIfTheLastCopyCannotBeRead(t *testing.T) {
 	effort.SkipUnlessFull(t)
 	if knownbug.Fails(t, "want expired") {
@@ -164,6 +182,7 @@ func TestBugAClaimEndsIfTheLastCopyCannotBeRead(t *testing.T) {
 		stopBoth(w, keepers)
 		failTableReads(keepers[0])
 		clear(keepers[1].files)
+		w.loseThirdCopy(keepers)
 		w.start(keepers[0])
 		w.start(keepers[1])
 	}
@@ -224,13 +243,8 @@ func TestTheZeroClaimNeedsNoWorker(t *testing.T) {
 	})
 }
 
-// The fault model allows one damaged disk and one lost zone, and a reply has only two copies.
-func TestBugAReplyOutlastsADamagedCopyAndALostZone(t *testing.T) {
-	effort.SkipUnlessFull(t)
-	if knownbug.Fails(t, "want replied") {
-		return
-	}
-
+// The fault model allows one damaged disk and one lost zone.
+func TestAReplyOutlastsADamagedCopyAndALostZone(t *testing.T) {
 	fail := func(w *world, keepers [2]*node) {
 		stopBoth(w, keepers)
 		for name, data := range keepers[0].files {

@@ -3,6 +3,7 @@ package record
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 )
@@ -52,6 +53,34 @@ func successors(n *netconf.Network, round uint64) []netconf.ID {
 	return slices.DeleteFunc(order, func(id netconf.ID) bool { return id.Index >= len(current) || !current[id.Index].Serves() })
 }
 
+// ThirdHolder returns the worker that makes a third copy soon after the commit, in a zone that none of the Holders is in.
+// A shard then outlasts a lost zone and a damaged disk together. There is none unless workers serve in such a zone.
+func ThirdHolder(n *netconf.Network, round uint64, replyReplicas [2]int) (third netconf.ID, ok bool) {
+	holders := Holders(n, round, replyReplicas)
+	sharesZone := func(id netconf.ID) bool {
+		return slices.ContainsFunc(holders, func(holder netconf.ID) bool { return presentZone(n, holder) == presentZone(n, id) })
+	}
+	order := slices.DeleteFunc(successors(n, round), sharesZone)
+	if len(order) == 0 {
+		return third, false
+	}
+
+	// The shards of one zone's workers go to different workers. Those that a later edition adds take over no copy.
+	served := n.At(round).Serving(1, netconf.Worker)
+	first := Workers(replyReplicas[0])[0]
+	rank := 0
+	for _, id := range served {
+		if id.Index < first.Index && presentZone(n, id) == presentZone(n, first) {
+			rank++
+		}
+	}
+	original := 0
+	for original < len(order) && slices.Contains(served, order[original]) && !slices.Contains(order[:original], order[original]) {
+		original++
+	}
+	return order[rank%max(original, 1)], true
+}
+
 // presentZone is like netconf.Edition.Zone, for the latest edition that lists a node.
 func presentZone(n *netconf.Network, id netconf.ID) string {
 	node, _ := n.Node(id)
@@ -64,15 +93,20 @@ func presentZone(n *netconf.Network, id netconf.ID) string {
 // Once another edition has followed the round's, any worker may have been a successor. The known editions
 // cannot tell which, because they leave out old ones, and any that was replaced before it began.
 // Only a worker that has been drained since before the round is left out. It took no copy, and may be switched off.
-func Sources(n *netconf.Network, round uint64, replyReplicas [2]int) []netconf.ID {
+// So is one whose service has yet to begin, both by this machine's clock and by now, which is the position's time.
+func Sources(n *netconf.Network, round uint64, replyReplicas [2]int, now time.Time) []netconf.ID {
 	sources := Holders(n, round, replyReplicas)
 	if round >= n.Newest().From && slices.Equal(sources, Workers(replyReplicas[:]...)) {
+		if third, ok := ThirdHolder(n, round, replyReplicas); ok {
+			return append(sources, third)
+		}
 		return sources
 	}
 
-	places := len(n.Current().Nodes(1, netconf.Worker)) // a worker that is yet to be added may not have been started
+	latest := n.At(max(n.RoundAt(now), n.RoundAt(time.Now()), round))
+	begun := slices.DeleteFunc(slices.Clone(n.Since(round)), func(e *netconf.Edition) bool { return e.From > latest.From })
 	for _, id := range n.All(1, netconf.Worker) {
-		mayHaveCopy := id.Index < places && MayHaveSucceeded(n, round, id)
+		mayHaveCopy := servesIn(begun, id) || (n.Forgot(round) && id.Index < len(latest.Nodes(1, netconf.Worker)))
 		if mayHaveCopy && !slices.Contains(sources, id) {
 			sources = append(sources, id)
 		}
@@ -87,7 +121,11 @@ func MayHaveSucceeded(n *netconf.Network, round uint64, id netconf.ID) bool {
 
 // ServesSince reports whether a worker of position 1 serves in a round's edition, or in a later one.
 func ServesSince(n *netconf.Network, round uint64, id netconf.ID) bool {
-	return slices.ContainsFunc(n.Since(round), func(e *netconf.Edition) bool { return slices.Contains(e.Serving(1, netconf.Worker), id) })
+	return servesIn(n.Since(round), id)
+}
+
+func servesIn(editions []*netconf.Edition, id netconf.ID) bool {
+	return slices.ContainsFunc(editions, func(e *netconf.Edition) bool { return slices.Contains(e.Serving(1, netconf.Worker), id) })
 }
 
 // A Placement is what Holders takes from the present configuration. Holders gives the same results while it stays equal.

@@ -52,7 +52,7 @@ func TestADrainedSuccessorIsReplacedAndStaysASource(t *testing.T) {
 		if after := record.Holders(n, 1, [2]int{0, 1}); !slices.Equal(after, record.Workers(5, 6)) {
 			t.Errorf("the holders were %v, and are %v once those are drained", before, after)
 		}
-		if sources := record.Sources(n, 1, [2]int{0, 1}); !slices.Equal(sources, record.Workers(5, 6, 3, 4, 7)) {
+		if sources := record.Sources(n, 1, [2]int{0, 1}, time.Now()); !slices.Equal(sources, record.Workers(5, 6, 3, 4, 7)) {
 			t.Errorf("the holders were %v, and the sources are now %v", before, sources)
 		}
 	})
@@ -129,7 +129,7 @@ func TestAWorkerThatWasDrainedBeforeARoundIsNoSource(t *testing.T) {
 
 		want := func(round uint64, named [2]int, workers ...int) {
 			t.Helper()
-			if got := record.Sources(n, round, named); !slices.Equal(got, record.Workers(workers...)) {
+			if got := record.Sources(n, round, named, time.Now()); !slices.Equal(got, record.Workers(workers...)) {
 				t.Errorf("round %d, stored by %v: the sources are %v, want %v", round, named, got, workers)
 			}
 		}
@@ -137,4 +137,55 @@ func TestAWorkerThatWasDrainedBeforeARoundIsNoSource(t *testing.T) {
 		want(9, [2]int{0, 1}, 0, 1, 2, 3)
 		want(10, [2]int{3, 1}, 3, 1, 0, 2) // the edition that drained it came late
 	})
+}
+
+// A third copy helps only in a third zone, and is found only if its worker is a source. It should cost the workers of
+// equal zones alike, and a worker that is added should move none.
+func TestTheThirdHolderIsInAThirdZone(t *testing.T) {
+	for _, zones := range []string{"ab", "aabb", "abc", "abcabcabc", "aaabbc", "aabbccdd", "....."} {
+		bubble.Test(t, func(t *testing.T) {
+			n, founders := nt.Found(func(d *netconf.Configuration) {
+				d.Genesis = time.Now()
+				d.Positions[0].Workers = nt.Zoned(zones+zones, 1).Positions[0].Workers
+			})
+			e, workers := n.Newest(), 2*len(zones)
+			type shard struct {
+				round uint64
+				named [2]int
+			}
+			thirds := map[shard]netconf.ID{}
+			for round := uint64(1); round < 10; round++ {
+				taken := map[netconf.ID]bool{}
+				for first := range workers {
+					named := [2]int{first, (first + 1) % workers}
+					if !e.SpansZones(record.Workers(named[:]...)) {
+						continue
+					}
+					third, ok := record.ThirdHolder(n, round, named)
+					if ok != (zones != "ab" && zones != "aabb") {
+						t.Fatalf("%s: the workers %v have a third: %v", zones, named, ok)
+					} else if !ok {
+						continue
+					}
+
+					sharesZone := slices.ContainsFunc(record.Workers(named[:]...), func(id netconf.ID) bool { return e.Zone(id) == e.Zone(third) })
+					if sharesZone || !slices.Contains(record.Sources(n, round, named, time.Now()), third) || (taken[third] && zones == "abcabcabc") {
+						t.Errorf("%s: in round %d, the workers %v have the third %v", zones, round, named, third)
+					}
+					taken[third] = true
+					thirds[shard{round, named}] = third
+				}
+			}
+
+			d := e.Next(10, time.Now())
+			d.Positions[0].Workers = append(d.Positions[0].Workers, netconf.Node{Address: "new:1", Zone: e.Positions[0].Workers[0].Zone})
+			nt.Must(n.Adopt(nt.Must(nt.Sign(d, founders).Marshal())))
+			time.Sleep(time.Until(n.Deadline(11)))
+			for s, before := range thirds {
+				if after, _ := record.ThirdHolder(n, s.round, s.named); after != before {
+					t.Errorf("%s: the third of %v has moved from %v to %v", zones, s, before, after)
+				}
+			}
+		})
+	}
 }

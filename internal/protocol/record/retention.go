@@ -33,3 +33,13 @@ func (c Commits) FirstKept(n *netconf.Network, now time.Time) uint64 {
 func (c Commits) IsCold(n *netconf.Network, round uint64, now time.Time) bool {
 	return round < n.Oldest(now) && !c.AmongLatest(round, netconf.RecentRounds)
 }
+
+// Lull returns the part of an open round's period in which position 1's links are idle, so that servers may copy old data.
+// The last round's replies have normally left when it begins, and clients' uploads begin when it ends.
+func Lull(n *netconf.Network, open uint64) (begins, ends time.Time) {
+	return n.Opens(open).Add(n.Period * 2 / 5), n.Opens(open).Add(n.Period / 2)
+}
+
+// HasStalled reports whether none of the last few rounds has committed. Until then a round that runs into the Lull
+// keeps it for itself. Afterwards it may never end, and there is only a finite amount to copy.
+func (c Commits) HasStalled(open uint64) bool { return len(c.Since(max(open, 4)-4)) == 0 }

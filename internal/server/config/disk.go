@@ -3,6 +3,7 @@ package config
 import (
 	"cmp"
 	"io/fs"
+	"maps"
 	"os"
 	"slices"
 
@@ -153,7 +154,7 @@ func (n *Node) keptPerRound(e *netconf.Edition, uploads int) int64 {
 		return gatewaysShare(e, n.ID, boardSize(e, uploads)) + blockSize
 	default:
 		tables := int64(uploads)*int64(replyRowSize) + int64(e.Positions[0].Shards)*blockSize
-		return workersShare(e, tables+boardSize(e, uploads))
+		return workersShare(e, tables+boardSize(e, uploads), 3)
 	}
 }
 
@@ -165,7 +166,7 @@ func (n *Node) writtenPerRound(e *netconf.Edition, uploads int) int64 {
 	case n.ID.Role == netconf.Gateway:
 		return boardSize(e, uploads)
 	default:
-		return n.keptPerRound(e, uploads) + workersShare(e, int64(uploads)*onion.Size)
+		return n.keptPerRound(e, uploads) + workersShare(e, int64(uploads)*onion.Size, 2)
 	}
 }
 
@@ -186,17 +187,25 @@ func gatewaysShare(e *netconf.Edition, id netconf.ID, bytes int64) int64 {
 	return kept / int64(max(gateways, 2))
 }
 
-// workersShare is how much of some data, which is stored twice, one of position 1's workers has. One of the two
-// copies is always outside the largest zone, and a spare stores none.
-func workersShare(e *netconf.Edition, bytes int64) int64 {
+// workersShare is how much of some data one of position 1's workers has. A spare stores only third copies. Each copy is in
+// another zone, as far as there are zones. So all but one of the copies are outside the largest zone, and so on.
+func workersShare(e *netconf.Edition, bytes int64, copies int) int64 {
 	workers := e.Serving(1, netconf.Worker)
 	inZone := map[string]int{}
-	largest := 0
 	for _, id := range workers {
 		inZone[e.Zone(id)]++
-		largest = max(largest, inZone[e.Zone(id)])
 	}
+	sizes := slices.Sorted(maps.Values(inZone))
+	copies = min(copies, max(len(sizes), 2))
+
 	shards := max(e.Positions[0].Shards, 2)
 	own := (shards + len(workers) - 1) / len(workers)
-	return max(2*bytes*int64(own)/int64(shards), bytes/int64(max(len(workers)-largest, 1)))
+	share := 2*bytes*int64(own)/int64(shards) + int64(copies-2)*bytes/int64(len(workers))
+	outside := len(workers)
+	for _, size := range slices.Backward(sizes) {
+		share = max(share, int64(copies)*bytes/int64(outside))
+		copies--
+		outside -= size
+	}
+	return share
 }

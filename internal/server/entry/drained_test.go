@@ -1,14 +1,12 @@
 package entry
 
 import (
-	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/harborline/deaddrop/internal/host/durable"
 	"github.com/harborline/deaddrop/internal/lab/bubble"
-	"github.com/harborline/deaddrop/internal/lab/knownbug"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 	"github.com/harborline/deaddrop/internal/protocol/record"
@@ -43,7 +41,7 @@ func TestADrainedWorkerIsNotSpareWhileItIsASource(t *testing.T) {
 		s := &store{Worker: &worker.Worker{Config: worker.Config{Net: n, Self: record.Workers(3)[0]}}}
 		for round, want := range map[uint64]bool{9: true, 10: false} {
 			commit := repair{round: round, ended: &keptCommit}
-			asked := slices.Contains(record.Sources(n, round, keptCommit.ReplyReplicas[0]), s.Self)
+			asked := slices.Contains(record.Sources(n, round, keptCommit.ReplyReplicas[0], time.Now()), s.Self)
 			unread := s.isSource([]repair{{round: round}}, 20)
 			queued := s.isSource([]repair{commit}, 20)
 			s.rechecks.add(commit)
@@ -68,18 +66,23 @@ func TestADrainedWorkerIsNotSpareWhileItIsASource(t *testing.T) {
 	})
 }
 
-func TestBugASpareWorkerIsNoSourceUntilItsReturnBegins(t *testing.T) {
+// Until then it may still be switched off. One slow clock must not leave it out afterwards, when it may have a copy.
+func TestASpareWorkerIsNoSourceUntilItsReturnBegins(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		n, founders := drainedFromRound10()
 		d := n.Newest().Next(100, time.Now())
 		d.Positions[0].Workers[3].Drained = false
 		nt.Must(n.Adopt(nt.Must(nt.Sign(d, founders).Marshal())))
 
-		var failure error
-		if slices.Contains(record.Sources(n, 15, [2]int{0, 1}), record.Workers(3)[0]) {
-			failure = errors.New("a loss waits for a worker that may still be switched off")
+		want := func(when string, positionsTime time.Time, want bool) {
+			if got := slices.Contains(record.Sources(n, 15, [2]int{0, 1}, positionsTime), record.Workers(3)[0]); got != want {
+				t.Errorf("%s, it is a source: %v", when, got)
+			}
 		}
-		knownbug.FailsWith(t, failure)
+		want("before its return", time.Now(), false)
+		want("while this machine's clock is slow", n.Opens(100), true)
+		time.Sleep(time.Until(n.Opens(100)))
+		want("while the position's time is slow", n.Opens(20), true)
 	})
 }
 

@@ -4,8 +4,8 @@
 // It stores uploads in intake logs (logs.go) and supplies them to the worker as input. It
 // stores the reply tables (replies.go) and boards (boards.go) that come back, and serves them
 // to the gateways. Everything is synced on two workers, and a repair loop (repair.go) fetches
-// the copies that this worker has lost. Every file has checksums, and a damaged copy counts as missing.
-// Tables and pages stay for as long as their round's commit record.
+// the copies that this worker has lost. Tables and pages get a third copy after the commit (third.go).
+// Every file has checksums, and a damaged copy counts as missing. Tables and pages stay for as long as their round's commit record.
 package entry
 
 import (
@@ -43,6 +43,7 @@ type store struct {
 	wake                    chan struct{} // tells the repair loop that a round has stopped
 	rechecks                rechecks
 	lost                    lostFiles
+	witness                 witness
 	copies, checks, lookups copyReads                      // apart, so that the hung reads of one kind refuse none of another
 	coldReads               chan struct{}                  // a semaphore; see lookUpCold
 	commits                 atomic.Pointer[record.Commits] // the repair loop's list; never nil
@@ -53,8 +54,8 @@ type store struct {
 	noSource                atomic.Bool                      // isSource was false after the last repair pass
 	readOnly                atomic.Bool                      // the last write of ProbeFile failed
 	probing                 durable.Stall
-	backlogs                struct{ probes, logs, tables, pages, lists durable.Backlog } // apart, so that one hung deletion stops no other kind
-	lastShard               atomic.Pointer[int]                                          // how many onions the last intake shard had; nil before the first
+	backlogs                struct{ probes, logs, tables, pages, commits, lists durable.Backlog } // apart, so that one hung deletion stops no other kind
+	lastShard               atomic.Pointer[int]                                                   // how many onions the last intake shard had; nil before the first
 }
 
 // CheckFormat returns an error if a folder holds intake logs or reply tables from before they had
@@ -110,6 +111,7 @@ func (c Config) Open(w *worker.Worker) worker.Store {
 
 	api.StoredTable.Serve(w.Mux, s.serveStoredTable)
 	api.StoredPage.Serve(w.Mux, s.serveStoredPage)
+	api.Witness.Serve(w.Mux, s.serveWitness)
 	return s
 }
 
@@ -135,6 +137,7 @@ func (s *store) Begin(mixing *worker.Round) worker.RoundStore {
 		r.End()
 		if ended.Committed {
 			r.Recorder.Record(r.Number, health.Committed, r.Clock.Now())
+			go s.keepCommit(r.Number, ended)
 		}
 		return ended, err
 	})
@@ -180,6 +183,7 @@ func (s *store) Sweep() {
 		sweep(&s.backlogs.logs, IntakeFile, func(r uint64) bool { return !now.Before(s.Net.Cutoff(r)) }),
 		sweep(&s.backlogs.tables, RepliesFile, s.lapsed),
 		sweep(&s.backlogs.tables, version5RepliesFile, s.lapsed), // those that ConvertTables could not read
+		s.sweepCommits(),
 	)
 	if err != nil {
 		s.Log.Warn("could not remove old files", "err", err)

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io/fs"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -55,6 +56,9 @@ func (s *store) Run(ctx context.Context) {
 		return
 	}
 	s.sweepBoards()
+	var thirdCopies sync.WaitGroup
+	defer thirdCopies.Wait()
+	thirdCopies.Go(func() { s.keepThirdCopies(ctx) })
 
 	// Only earlier rounds can have had files before this process began. It is zero while a slow clock
 	// may have set the time. A new placement raises it, since that hands out files of earlier rounds too.
@@ -69,6 +73,7 @@ func (s *store) Run(ctx context.Context) {
 
 		if started == 0 && s.Clock.Confirmed() {
 			started = s.Net.RoundAt(s.Clock.Now())
+			s.witness.noteStarted(started)
 		}
 		now := s.Clock.Now()
 		for next = max(next, list.FirstKept(s.Net, now)); list.Covers(next) && next < s.Net.RoundAt(now); next++ {
@@ -171,6 +176,7 @@ func (s *store) repairRound(ctx context.Context, r *repair) error {
 		r.ended = &ended
 	}
 
+	s.keepCommit(r.round, *r.ended)
 	open := s.scrubRound(s.Clock.Now())
 	err := s.repairFiles(ctx, *r)
 	r.lacking = err != nil
@@ -195,31 +201,39 @@ func (s *store) repairFiles(ctx context.Context, r repair) (err error) {
 	}
 
 	for i, named := range ended.ReplyReplicas {
-		if !slices.Contains(record.Holders(s.Net, number, named), s.Self) {
-			continue
-		}
-
-		others := slices.DeleteFunc(record.Sources(s.Net, number, named), func(id netconf.ID) bool { return id == s.Self })
-		table := durable.Name(RepliesFile, number, i)
-		err = errors.Join(err, s.restore(ctx, r, others, s.tableCall(api.StoredTable, number, i), storedFile{
-			name:      table,
-			verify:    func() error { return durable.Verify(s.Disk, table) },
-			save:      func(b []byte) error { return durable.WriteChecked(s.Disk, table, b) },
-			saveSpare: func(b []byte) error { return durable.WriteSpare(s.Disk, table, b) },
-		}))
-
-		if ended.DescribesBoard() {
-			call := api.StoredPage.CallUpTo(ended.PageBoxes[i]*onion.BoxSize, api.ShardArgs{Round: number, Shard: i}, nil)
-			call.Check = func(b []byte) error { return ended.PageDigests.Check(i, b) }
-			err = errors.Join(err, s.restore(ctx, r, others, call, storedFile{
-				name:      durable.Name(boardstore.PageFile, number, i),
-				verify:    func() error { return s.verifyPage(ended, number, i) },
-				save:      func(b []byte) error { return s.boards.Put(number, len(ended.ReplyReplicas), map[int][]byte{i: b}) },
-				saveSpare: func(b []byte) error { return s.boards.PutSpare(number, len(ended.ReplyReplicas), i, b) },
-			}))
+		if slices.Contains(record.Holders(s.Net, number, named), s.Self) {
+			for _, f := range s.filesOf(number, ended, i) {
+				err = errors.Join(err, s.restore(ctx, r, f))
+			}
 		}
 	}
 	return err
+}
+
+// filesOf returns a shard's table and its page.
+func (s *store) filesOf(number uint64, ended record.Ended, i int) []storedFile {
+	others := slices.DeleteFunc(record.Sources(s.Net, number, ended.ReplyReplicas[i], s.Clock.Now()), func(id netconf.ID) bool { return id == s.Self })
+	table := durable.Name(RepliesFile, number, i)
+	files := []storedFile{{
+		name:      table,
+		fetch:     s.tableCall(api.StoredTable, number, i).Each(others),
+		verify:    func() error { return durable.Verify(s.Disk, table) },
+		save:      func(b []byte) error { return durable.WriteChecked(s.Disk, table, b) },
+		saveSpare: func(b []byte) error { return durable.WriteSpare(s.Disk, table, b) },
+	}}
+	if !ended.DescribesBoard() {
+		return files
+	}
+
+	call := api.StoredPage.CallUpTo(ended.PageBoxes[i]*onion.BoxSize, api.ShardArgs{Round: number, Shard: i}, nil)
+	call.Check = func(b []byte) error { return ended.PageDigests.Check(i, b) }
+	return append(files, storedFile{
+		name:      durable.Name(boardstore.PageFile, number, i),
+		fetch:     call.Each(others),
+		verify:    func() error { return s.verifyPage(ended, number, i) },
+		save:      func(b []byte) error { return s.boards.Put(number, len(ended.ReplyReplicas), map[int][]byte{i: b}) },
+		saveSpare: func(b []byte) error { return s.boards.PutSpare(number, len(ended.ReplyReplicas), i, b) },
+	})
 }
 
 // verifyPage reads a page, and compares it with its digest in the outcome record.
@@ -239,13 +253,14 @@ var errUnreadable = errors.New("if that lasts, a new copy is stored beside it")
 // A storedFile is a table or a page that this worker should have.
 type storedFile struct {
 	name            string
+	fetch           []rpc.Call // one for each other worker that may have it
 	verify          func() error
 	save, saveSpare func([]byte) error
 }
 
 // restore returns nil once this worker has a file, or has recorded it as lost.
-func (s *store) restore(ctx context.Context, r repair, from []netconf.ID, call rpc.Call, f storedFile) error {
-	switch err := s.fetchIfNeeded(ctx, r, from, call, f); {
+func (s *store) restore(ctx context.Context, r repair, f storedFile) error {
+	switch err := s.fetchIfNeeded(ctx, r, f); {
 	case err == nil:
 		s.lost.found(f.name)
 	case errors.Is(err, errLost):
@@ -267,7 +282,7 @@ func (s *store) check(f storedFile) error {
 
 // fetchIfNeeded fetches a file if reading it showed that it is absent or damaged. A file that could not be
 // read may be intact, so it is never replaced. If a later pass cannot read it either, it gets a spare.
-func (s *store) fetchIfNeeded(ctx context.Context, r repair, from []netconf.ID, call rpc.Call, f storedFile) error {
+func (s *store) fetchIfNeeded(ctx context.Context, r repair, f storedFile) error {
 	found := s.check(f)
 	switch {
 	case found == nil || errors.Is(found, errNotTried):
@@ -276,7 +291,7 @@ func (s *store) fetchIfNeeded(ctx context.Context, r repair, from []netconf.ID, 
 		return errors.New("the disk's last room is needed for new rounds")
 	case errors.Is(found, fs.ErrNotExist):
 	case r.unreadable && durable.MayAddSpare(s.Disk, f.name):
-		if err := s.fetchCopy(ctx, from, call, f.saveSpare); err != nil {
+		if err := s.fetchCopy(ctx, f.fetch, f.saveSpare); err != nil {
 			return err
 		}
 		return s.check(f) // the disk may be unable to read anything
@@ -284,7 +299,7 @@ func (s *store) fetchIfNeeded(ctx context.Context, r repair, from []netconf.ID, 
 		return fmt.Errorf("%w; %w", found, errUnreadable)
 	}
 
-	return s.fetchCopy(ctx, from, call, func(b []byte) error {
+	return s.fetchCopy(ctx, f.fetch, func(b []byte) error {
 		err := f.save(b)
 		if err == nil && errors.Is(found, durable.ErrDamaged) {
 			s.Log.Warn("replaced a damaged file with the other worker's copy; check this worker's disk")
@@ -294,10 +309,10 @@ func (s *store) fetchIfNeeded(ctx context.Context, r repair, from []netconf.ID, 
 }
 
 // fetchCopy asks workers for a file in turn, and saves the first answer. It returns errLost if all of them lack it.
-func (s *store) fetchCopy(ctx context.Context, from []netconf.ID, call rpc.Call, save func([]byte) error) error {
+func (s *store) fetchCopy(ctx context.Context, from []rpc.Call, save func([]byte) error) error {
 	failed := errLost
-	for _, id := range from {
-		if b, err := s.Client.DoUnlessSuspected(ctx, call.At(id)); err == nil {
+	for _, call := range from {
+		if b, err := s.Client.DoUnlessSuspected(ctx, call); err == nil {
 			return save(b)
 		} else if !errors.Is(err, rpc.ErrMissing) {
 			failed = err

@@ -77,6 +77,7 @@ func (s *store) serveKeep(ctx context.Context, req rpc.Request, args api.ShardAr
 	}
 	r := mixing.Store.(*round)
 
+	s.witness.noteStoring(args.Round)
 	step := worker.Step{Name: "keep", Index: args.Shard}
 	r.MarkLate(step, req.Late)
 	r.MarkLate(worker.Step{Name: "page", Index: step.Index}, req.Late)

@@ -82,8 +82,22 @@ func TestAbortsOutlastAReplacement(t *testing.T) {
 	c.wantOutcomes(later+1, map[uint64]string{2: unknown, 5: unknown, 6: aborted, 10: unknown, 51: aborted, 52: unknown, later: unknown})
 }
 
-// Promise P18. Round 10 was open when the disks were lost, and never committed.
-func TestBugARoundThatALostLedgerLeftOpenIsCalledAborted(t *testing.T) {
+// Promise P18. Round 10 was open when the disks were lost, and no worker has stored its replies.
+func TestARoundThatALostLedgerLeftOpenIsCalledAborted(t *testing.T) {
+	effort.SkipUnlessFull(t)
+	t.Parallel()
+	c := bootCluster(t)
+	c.closeAll(10, 100)
+	c.put(0, 10, "open", "open")
+	c.withWitnesses(api.Testimony{NoneFrom: 10})
+	c.replaceAfterLoss(50)
+	c.closeAll(52, 100)
+
+	c.wantOutcomes(51, map[uint64]string{9: aborted, 10: aborted, 49: aborted})
+}
+
+// Promise P18. The same, but the workers have restarted since that round.
+func TestBugAnOpenRoundIsCalledAbortedAfterTheWorkersRestart(t *testing.T) {
 	effort.SkipUnlessFull(t)
 	t.Parallel()
 	if knownbug.Fails(t, "round 10 is unknown, want aborted") {
@@ -92,6 +106,7 @@ func TestBugARoundThatALostLedgerLeftOpenIsCalledAborted(t *testing.T) {
 	c := bootCluster(t)
 	c.closeAll(10, 100)
 	c.put(0, 10, "open", "open")
+	c.withWitnesses(api.Testimony{NoneFrom: 12})
 	c.replaceAfterLoss(50)
 	c.closeAll(52, 100)
 

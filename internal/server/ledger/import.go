@@ -7,7 +7,8 @@ package ledger
 // The new ledger's leader therefore fetches what every replica has saved, writes it as ordinary outcome records,
 // and then writes a mark. No replica answers anything before that mark, and nothing is imported after it.
 // If the leader fails, the next one begins again. From then on, Raft keeps these records like any others.
-// An earlier round that has none may have committed, unless a replica saw it closed without one (mergeAborts).
+// An earlier round that has none may have committed, unless a replica saw it closed without one (mergeAborts),
+// or the workers rule that out (witnesses.go).
 
 import (
 	"bytes"
@@ -49,7 +50,7 @@ func (l *Ledger) awaitImport(ctx context.Context, m *member) {
 			continue
 		}
 		if err := l.importCommits(ctx, m); err != nil && ctx.Err() == nil && time.Since(warned) > admitTimeout {
-			l.cfg.Log.Warn("waiting to join the ledger", "reason", "a new ledger needs the earlier one's commits from every replica", "err", err)
+			l.cfg.Log.Warn("waiting to join the ledger", "reason", "a new ledger needs the earlier one's commits from every replica and from the workers", "err", err)
 			warned = time.Now()
 		}
 	}
@@ -82,6 +83,10 @@ func (l *Ledger) importCommits(ctx context.Context, m *member) error {
 	if dropped > 0 {
 		l.cfg.Log.Warn("dropped commits of the earlier ledger that other replicas contradict; a replica's folder was tampered with")
 	}
+	aborts, err := l.addWitnessed(ctx, m.epoch, all, commits, mergeAborts(all, m.epoch))
+	if err != nil {
+		return err
+	}
 	for rounds := commits.rounds(); len(rounds) > 0; {
 		var puts []clientv3.Op
 		for round, commit := range commits.lastPage(rounds) {
@@ -94,7 +99,7 @@ func (l *Ledger) importCommits(ctx context.Context, m *member) error {
 	}
 
 	marks := []clientv3.Op{checkedPut(importedKey, "")}
-	if aborts := mergeAborts(all, m.epoch); len(aborts) > 0 {
+	if len(aborts) > 0 {
 		marks = append(marks, putIfAbsent(keptKey, keptMark{aborts: aborts}.encode()))
 	}
 	return m.unlessImported(ctx, marks...)

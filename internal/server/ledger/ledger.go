@@ -27,6 +27,7 @@ import (
 	"github.com/harborline/deaddrop/internal/protocol/record"
 	"github.com/harborline/deaddrop/internal/server/config"
 	"github.com/harborline/deaddrop/internal/server/health"
+	"github.com/harborline/deaddrop/internal/server/rpc"
 )
 
 // Config describes one replica. Cluster must be the same on all of them, for the ledger's life.
@@ -38,6 +39,8 @@ type Config struct {
 
 	// Call is an authenticated RPC that reaches that peer's Serve. It must obey ctx.
 	Call func(ctx context.Context, peer int, req []byte) ([]byte, error)
+	// CallWorker, if set, lets a new ledger ask the workers about earlier rounds. It must obey ctx.
+	CallWorker func(ctx context.Context, call rpc.Call) ([]byte, error)
 	// AwaitSuspicion returns true once the node's failure detector suspects a peer, or false when ctx ends.
 	AwaitSuspicion func(ctx context.Context, peer int) bool
 	Log            *slog.Logger

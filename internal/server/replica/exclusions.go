@@ -52,7 +52,7 @@ func (r *Replica) serveExclusions(ctx context.Context, req rpc.Request, args api
 			}
 			return nil
 		}
-		holders := record.Sources(r.Net, args.Round, ended.ReplyReplicas[args.Shard])
+		holders := record.Sources(r.Net, args.Round, ended.ReplyReplicas[args.Shard], r.clock.Now())
 		if found, err = r.Client.First(ctx, rpc.Hedge{Calls: call.Each(holders), Eager: true, Once: true}); err != nil {
 			return nil, err
 		}

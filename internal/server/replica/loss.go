@@ -54,6 +54,6 @@ func (r *Replica) serveLoss(ctx context.Context, _ rpc.Request, args api.ShardAr
 // nobodyHasReplies reports whether each worker that may have a shard's replies says that it has none.
 func (r *Replica) nobodyHasReplies(ctx context.Context, args api.ShardArgs, storedBy [2]int) bool {
 	call := api.Lookup.CallUpTo(intake.AnswerSize, args, make([]byte, intake.IDSize))
-	_, errs := r.Client.BroadcastAll(ctx, call.Each(record.Sources(r.Net, args.Round, storedBy)))
+	_, errs := r.Client.BroadcastAll(ctx, call.Each(record.Sources(r.Net, args.Round, storedBy, r.clock.Now())))
 	return !slices.ContainsFunc(errs, api.MayHaveReplies)
 }

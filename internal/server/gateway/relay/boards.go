@@ -40,7 +40,7 @@ func (r *Relay) Page(ctx context.Context, end Ending, summary board.Summary, pag
 		return nil, nil
 	}
 
-	storedBy := record.Sources(r.net, end.Round, end.storedBy[page])
+	storedBy := record.Sources(r.net, end.Round, end.storedBy[page], r.Now())
 	if len(storedBy) > 1 && rand.N(2) == 0 { // the first two are holders, and share the load
 		storedBy[0], storedBy[1] = storedBy[1], storedBy[0]
 	}

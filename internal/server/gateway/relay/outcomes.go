@@ -201,7 +201,7 @@ func (p *Prefetched) wait() []byte {
 func (r *Relay) find(ctx context.Context, end Ending, shard int, call rpc.Call) ([]byte, error) {
 	// A lookup may wait for many rounds, and a successor may meanwhile become the only one that answers.
 	holders := func() []netconf.ID { return record.Holders(r.net, end.Round, end.storedBy[shard]) }
-	sources := func() []rpc.Call { return call.Each(record.Sources(r.net, end.Round, end.storedBy[shard])) }
+	sources := func() []rpc.Call { return call.Each(record.Sources(r.net, end.Round, end.storedBy[shard], r.Now())) }
 	for {
 		asked := holders()
 		asking, cancel := context.WithCancel(ctx)
