@@ -1,16 +1,18 @@
 # Bug 880: gateways that lose their disks in turn lose the boards that the workers no longer have
 
-**Open.** No fix has been tried.
+**Fixed.**
 
 **Found by** an independent tester, a model, on real processes.
 
-**How it shows.** The `retention` was 20 s. Each of two gateways came back with an empty disk, the second only after the first was ready, and `status` said *well*. A desk that had been off then got one of four tips in one run, and none in another. Their source had been told that they were kept for a day. With one empty disk the desk got them all.
+**How it showed.** The `retention` was 20 s. Each of two gateways came back with an empty disk, the second only after the first was ready, and `status` said *well*. A desk that had been off then got one of four tips in one run, and none in another. Their source had been told that they were kept for a day. With one empty disk the desk got them all.
 With the default `retention`, the same loses the boards that are over a day old. So does moving to new gateways within a week.
 
 **Cause.** A gateway copies boards only from the workers. Since [bug 870](bug-870-a-weekend-loses-tips.md) it keeps them for longer than those do, and nothing repairs that part.
 
-**What a fix needs.** A gateway must fetch such boards from the others, as a reader does. Their signed summaries make that safe.
+**Fix.** A gateway that should keep a board, and cannot get it from the workers, reads it from the board's other keepers as any reader does (`mirror/peers.go`). It stores only pages that match the signed summary, and resumes at the first one that it lacks.
+It does so only in [the lull](../third-copies-and-witnesses.md#when) of each period, and is not ready until a lull has brought nothing, or three have if a keeper fails. A keeper that was down is asked again in the next period, and one that had no copy after 120. A gateway whose disk has been short of room in the last day fetches no board that it may remove.
 
-**Until then,** keep the default `retention`, carry a gateway's data folder to its new machine, or leave a week between two replacements.
+**Tests.** `gateway.TestGatewaysThatLoseFilesInTurnKeepTheWeeksBoards` replaces the expected failure. `TestAGatewayRecoversOnlyTrueBoardsAndTriesAgain` and `TestABoardThatWasRemovedForRoomIsNotRecovered` check the limits.
 
-**Test.** `gateway.TestBugAGatewayWithAnEmptyDiskRecoversTheWeeksBoards` is an expected failure.
+**Cost.** Nothing while no board is missing. A gateway with an empty disk is ready later: at the default `board_mbit`, a lull of 3 s carries at most 640 calm boards. That figure is computed, and a whole week has not been run.
+A gateway must be able to reach the others' public TCP ports. When gateways are replaced, the old ones must stay listed until the new ones are ready in the edition in which they serve.

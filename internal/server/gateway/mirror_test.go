@@ -21,7 +21,6 @@ import (
 	"github.com/harborline/deaddrop/internal/host/durable"
 	"github.com/harborline/deaddrop/internal/host/plainhttp"
 	"github.com/harborline/deaddrop/internal/lab/effort"
-	"github.com/harborline/deaddrop/internal/lab/knownbug"
 	"github.com/harborline/deaddrop/internal/protocol/board"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
@@ -430,40 +429,4 @@ func TestABoardIsKeptForAWeekOrOnAFullDiskForADay(t *testing.T) {
 			}
 		})
 	}
-}
-
-// The workers have deleted the board, and the other gateway has it. If that one loses its disk later, the board is gone.
-func TestBugAGatewayWithAnEmptyDiskRecoversTheWeeksBoards(t *testing.T) {
-	withFixture(t, 2, 1000, func(f *fixture) {
-		next := f.net.Newest().Next(2, time.Now())
-		next.Retention = period
-		nt.Must(f.net.Adopt(nt.Must(nt.Sign(next, f.founders).Marshal())))
-		disk := durable.Dir(f.TempDir())
-		first := f.start(0, func(cfg *gateway.Config) { cfg.Disk = disk })
-		f.sleepUntil(3, period/2)
-		first.kill()
-
-		time.Sleep(2 * netconf.RecentRounds * period)
-		f.beginEpoch(2)
-		f.change(func() {
-			f.override = func(endpoint string, _ uint64) ([]byte, bool) {
-				open := f.net.RoundAt(time.Now())
-				return nt.Must(json.Marshal(record.Commits{From: open, Below: open})), endpoint == "commits"
-			}
-		})
-		old := f.start(0, func(cfg *gateway.Config) { cfg.Disk = disk })
-		empty := f.start(1, func(cfg *gateway.Config) { cfg.Disk = durable.Dir(f.TempDir()) })
-		time.Sleep(4 * period)
-
-		serves := func(s *server) error {
-			if status, _, err := plainhttp.New(s.dial(0)).Get(wire.BoardPath(2), 10_000); status != http.StatusOK {
-				return fmt.Errorf("gateway %d gives the status %d: %v", s.index, status, err)
-			}
-			return nil
-		}
-		if err := serves(old); err != nil {
-			f.Fatal(err)
-		}
-		knownbug.FailsWith(f.T, serves(empty))
-	})
 }

@@ -26,6 +26,8 @@ func (g *Gateway) report(r *health.Report) {
 		r.Waiting = "a round that opened after its start"
 	case g.mirror != nil && g.mirror.Failing():
 		r.Waiting = "the newest board; check its links to the workers, and its disk"
+	case g.mirror != nil && g.mirror.Recovering():
+		r.Waiting = "the week's older boards"
 	}
 
 	r.DiskFull = g.diskIsFull()

@@ -156,6 +156,7 @@ func openLedger(cfg *config.Node, client *rpc.Client, log *slog.Logger) (*ledger
 		Call: func(ctx context.Context, peer int, req []byte) ([]byte, error) {
 			return client.Do(ctx, api.Rejoin.Call(api.None{}, req).At(replica(peer)))
 		},
+		CallWorker:     client.Do,
 		AwaitSuspicion: func(ctx context.Context, peer int) bool { return client.AwaitSuspicion(ctx, replica(peer)) },
 	})
 }
@@ -267,6 +268,7 @@ func (s server) runGateway(stop context.Context) error {
 		Disk:           durable.Dir(s.cfg.Data),
 		DiskIsFull:     watchDisk(stop, s.cfg, s.log),
 		DiskShortage:   measureShortage(s.cfg),
+		DialGateway:    new(net.Dialer).DialContext,
 		HasBadFiles:    s.cfg.HasBadFiles,
 		ExtraBoardRoom: s.cfg.ExtraBoardRoom(),
 		BoardRate:      int(s.cfg.BoardMbit) * 1_000_000 / 8,

@@ -9,6 +9,7 @@
 // So a gateway first finishes the boards that are owed: the new ones whose home it is.
 //
 // A board stays on its keepers (board.Keepers) until it is a week old, and has lapsed on the workers (record.Commits.Lapsed).
+// A keeper fetches an older one from the other keepers (peers.go).
 // A keeper that is short of room removes the oldest sooner, but none within a day. The other gateways' copies only spread
 // the readers' load. A day's flood of knocks would not fit on one disk, so those extra copies have a limited room.
 //
@@ -23,6 +24,7 @@ import (
 	"io"
 	"log/slog"
 	"math/rand/v2"
+	"net"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -73,6 +75,8 @@ type Config struct {
 	DiskIsFull func() bool
 	// DiskShortage, if set, says how many bytes should be freed, so that old boards never make Disk full.
 	DiskShortage func() int64
+	// Dial, if set, reaches the other gateways' public ports; see peers.go.
+	Dial func(ctx context.Context, network, address string) (net.Conn, error)
 	// Commits returns the gateway's copy of the ledger's list, which is never nil.
 	Commits func() *record.Commits
 	Rounds  Rounds
@@ -101,6 +105,8 @@ type Mirror struct {
 	// cannotStore is set from a write that fails until a board has been stored whole.
 	cannotStore atomic.Bool
 	storing     durable.Stall
+	recovery    recovery
+	recovered   atomic.Bool // see Recovering
 
 	mu sync.Mutex
 	// missing holds every closed round that has not lapsed, and whose board is not whole here. Only the
@@ -221,6 +227,7 @@ func (m *Mirror) Run(ctx context.Context) {
 		if round, ok := m.next(); ok {
 			m.step(ctx, round)
 		} else {
+			m.recoverIfIdle(ctx)
 			sleep.For(ctx, min(m.cfg.Net.Period/30, m.cfg.Net.Deadline(listed).Sub(m.cfg.Relay.Now())))
 		}
 	}
@@ -526,7 +533,11 @@ func (m *Mirror) trim() {
 
 func (m *Mirror) makeRoom() (err error) {
 	if m.cfg.DiskShortage != nil {
-		err = m.store.Free(m.cfg.DiskShortage(), m.mayGo)
+		shortage := m.cfg.DiskShortage()
+		if shortage > 0 {
+			m.recovery.shortAt = time.Now()
+		}
+		err = m.store.Free(shortage, m.mayGo)
 	}
 	room := m.cfg.ExtraRoom
 	if m.cfg.DiskIsFull != nil && m.cfg.DiskIsFull() {
