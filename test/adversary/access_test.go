@@ -71,7 +71,7 @@ func endpoints(p int) map[string][]rpc.Group {
 		"/table/R/0": own(worker), "/kept/R/0": own(worker), "/earlycell/R/0/0": own(worker), "/early/R": own(worker), "/prefix/R/0": own(replica),
 		"/boot": own(replica), "/received/R/0": own(replica), "/freeze/R/0": own(replica, worker), "/keep/R/0": own(replica),
 		"/append/R/0": own(gateway), "/lookup/R/0": own(gateway, replica), "/prefetch/R/0": own(gateway),
-		"/leaf/R/0/0": own(gateway), "/page/R/0": own(worker),
+		"/leaf/R/0/0": own(gateway), "/page/R/0": own(worker), "/witness/R": own(replica),
 	}
 }
 
