@@ -142,6 +142,7 @@ func TestGatewaysThatLoseFilesInTurnKeepTheWeeksBoards(t *testing.T) {
 				}
 				a.run(index)
 				a.awaitReady(index)
+				a.wantBoards(index)
 			}
 			a.wantBoards(0)
 			a.wantBoards(1)

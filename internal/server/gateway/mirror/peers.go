@@ -26,7 +26,7 @@ import (
 const (
 	// deniedRetryRounds is how often a board is asked for again if no keeper had it. They may have been recovering it too.
 	deniedRetryRounds = 120
-	// fruitlessPasses is for how long keepers that fail keep this gateway from being ready.
+	// fruitlessPasses is for how long keepers that fail, or boards that nobody has, keep this gateway from being ready.
 	fruitlessPasses = 3
 )
 
@@ -115,7 +115,7 @@ func (m *Mirror) recoverSome(ctx context.Context, open uint64, rounds []uint64) 
 				}
 			}
 			if ctx.Err() != nil {
-				return len(failed) == 0
+				return false
 			}
 			if !errors.Is(err, errDenied) {
 				failed[id] = true
