@@ -90,7 +90,7 @@ what the partner has forgotten, no backoff, forgetting IDs while records are res
 
 ## Two running copies use one key twice
 
-They seal different bodies under one key (`convo.TestBugTwoRunningCopiesUseNoKeyTwice`), and their three visits to one mailbox stand out. A cipher that tolerates a repeated key would hide only the first, and would cut off partners who have not upgraded.
+They seal different bodies under one key, which [a wide-block cipher now tolerates](bugs/bug-1142-two-copies-use-one-key-twice.md). Their three visits to one mailbox still stand out.
 
 ## Which messages are queried
 

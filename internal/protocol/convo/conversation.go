@@ -113,6 +113,7 @@ type saved struct {
 
 	PreviousEpoch uint64 `json:",omitzero"` // the round in which the epoch before this one began, or 0
 	Announce      bool   `json:",omitzero"` // see AnnounceRestore
+	Wide          bool   `json:",omitzero"` // the partner's latest frame of typeNone has said that it opens wide bodies
 
 	Generations   generations `json:",omitzero"`
 	RenewedBefore uint64      `json:",omitzero"` // one more than the last epoch that was renewed by post
@@ -252,7 +253,7 @@ func (c *Conversation) Compose(round uint64) *exchange.Message {
 		step.turnTag = s.Turn.Tag
 	}
 
-	f := frame{ack: s.In.At.mark(round)}
+	f := frame{ack: s.In.At.mark(round), opensWide: true}
 	switch {
 	case s.Met && (s.Out.Diverged || s.In.Asked):
 		f.piece = s.In.status(s.Out.Diverged).piece()
@@ -298,7 +299,7 @@ func (c *Conversation) Compose(round uint64) *exchange.Message {
 		}
 	}
 
-	m := &exchange.Message{Secret: secret, First: s.Host}
+	m := &exchange.Message{Secret: secret, First: s.Host, Wide: s.Wide}
 	if step.rendezvous {
 		m.Payload = s.Meeting.hello(s.Host)
 	} else {
@@ -436,6 +437,9 @@ func (c *Conversation) HandleResult(r exchange.Result) (events Events) {
 
 // receive takes the partner's frame of the step's round.
 func (s *saved) receive(f frame, step step, events *Events) {
+	if f.Control == typeNone {
+		s.Wide = f.opensWide
+	}
 	stored := s.In.receive(f, step, events)
 	if stored {
 		switch f.Control {

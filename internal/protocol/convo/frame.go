@@ -103,7 +103,12 @@ type frame struct {
 	piece
 	follows mark // the position in the sender's stream just before the piece, or a turn's label
 	ack     mark // the position up to which the sender has stored its partner's stream
+	// opensWide says that the sender's client opens wide bodies. Only a frame of typeNone can say so.
+	opensWide bool
 }
+
+// opensWideAt is the byte that holds frame.opensWide. Earlier releases leave it zero, and ignore it.
+const opensWideAt = exchange.PayloadSize - 2
 
 func (f frame) encode() (p [exchange.PayloadSize]byte) {
 	p[0] = f.Control
@@ -114,6 +119,9 @@ func (f frame) encode() (p [exchange.PayloadSize]byte) {
 	if size < PieceSize {
 		p[0] |= flagShort
 		p[len(p)-1] = byte(size)
+	}
+	if f.opensWide && f.Control == typeNone {
+		p[opensWideAt] = 1
 	}
 	return p
 }
@@ -127,12 +135,14 @@ func decodeFrame(p *[exchange.PayloadSize]byte) frame {
 		piece:   piece{Control: p[0] &^ flagShort, Data: data},
 		follows: mark(binary.BigEndian.Uint32(p[1:])),
 		ack:     mark(binary.BigEndian.Uint32(p[1+markSize:])),
+
+		opensWide: p[0] == typeNone|flagShort && headerSize+len(data) <= opensWideAt && p[opensWideAt] == 1,
 	}
 }
 
 // A frameKey enciphers one side's frame of one round as a single wide block (EME).
 //
-// The client seals a payload with a stream cipher, under a key that only the round
+// Unless the message is Wide, the client seals a payload with a stream cipher, under a key that only the round
 // and the side determine. Two running copies of a store therefore share a key stream,
 // and position 3 learns the XOR of their payloads. Under a wide-block cipher that
 // tells it only whether the frames are equal, and a body that it forges deciphers to

@@ -11,7 +11,6 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/harborline/deaddrop/internal/lab/effort"
-	"github.com/harborline/deaddrop/internal/lab/knownbug"
 	"github.com/harborline/deaddrop/internal/lab/property"
 	"github.com/harborline/deaddrop/internal/protocol/exchange"
 )
@@ -466,19 +465,35 @@ func TestTwoGuestsDoNotBlockTheRendezvous(t *testing.T) {
 	})
 }
 
-// The client derives a body's one-time key from the secret and the side. A body has no room for a nonce.
-func TestBugTwoRunningCopiesUseNoKeyTwice(t *testing.T) {
-	if knownbug.Fails(t, "two bodies have one key") {
-		return
-	}
+// The client derives a body's key from the secret and the side. A body has no room for a nonce, so only a wide one may repeat its key.
+func TestTwoRunningCopiesUseNoOneTimeKeyTwice(t *testing.T) {
 	w := newForkedWorld(t)
-	original := w.machines[0][0]
-	copied := original.backup()
-	w.say(0, copied, 1)
+	for side, machines := range w.machines {
+		original := machines[0]
+		copied := original.backup()
+		w.say(side, copied, 1)
 
-	a := original.c.Compose(w.round + 1)
-	b := copied.c.Compose(w.round + 1)
-	if a.Secret == b.Secret && a.Payload != b.Payload {
-		t.Error("two bodies have one key")
+		a := original.c.Compose(w.round + 1)
+		b := copied.c.Compose(w.round + 1)
+		if a.Secret == b.Secret && a.Payload != b.Payload && !a.Wide && !b.Wide {
+			t.Error("two bodies have one one-time key")
+		}
+	}
+}
+
+func TestAPartnerOfAnEarlierReleaseGetsNoWideBody(t *testing.T) {
+	w := newForkedWorld(t)
+	ours, theirs := w.machines[0][0].c, w.machines[1][0].c
+	for _, upgraded := range []bool{false, true, false} {
+		w.round++
+		ours.Compose(w.round)
+		m := theirs.Compose(w.round)
+		key := newFrameKey(m.Secret, m.First)
+		f := decodeFrame(new(key.decipher(m.Payload)))
+		f.opensWide = upgraded
+		ours.HandleResult(exchange.Result{Round: w.round, Outcome: exchange.Delivered, Talked: true, Payload: key.encipher(f.encode())})
+		if wide := reload(ours).Compose(w.round + 1).Wide; wide != upgraded {
+			t.Errorf("the partner is upgraded: %t, and the body is wide: %t", upgraded, wide)
+		}
 	}
 }

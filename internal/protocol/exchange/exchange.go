@@ -27,6 +27,7 @@ type Message struct {
 	First   bool
 	Payload [PayloadSize]byte
 	Knock   *Knock
+	Wide    bool
 }
 
 // Format keeps the secret and the payload out of logs.

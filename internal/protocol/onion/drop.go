@@ -1,11 +1,15 @@
 package onion
 
 import (
+	"crypto/aes"
 	"crypto/hkdf"
 	"crypto/sha256"
+	"crypto/subtle"
 	"encoding/binary"
 	"fmt"
 	"io"
+
+	"github.com/rfjakob/eme"
 )
 
 // A Payload is what one partner hands the other in a round.
@@ -42,6 +46,23 @@ func (d *Drop) Seal(p *Payload) (c Core) {
 	return c
 }
 
+// SealWide is like Seal, but is safe if two copies of a store use one drop: their bodies show only whether the payloads are
+// equal, and help to forge no other. It enciphers the payload and 16 zeros as one wide block, which Open checks.
+func (d *Drop) SealWide(p *Payload) (c Core) {
+	var plain Body
+	defer clear(plain[:])
+	copy(plain[:], p[:])
+	copy(c[:], d.mailbox[:])
+	copy(c[MailboxSize:], wideCipher(d.send).Encrypt(make([]byte, aes.BlockSize), plain[:]))
+	return c
+}
+
+func wideCipher(key [32]byte) *eme.EMECipher {
+	wide := must(hkdf.Expand(sha256.New, key[:], "deaddrop wide body", 32))
+	defer clear(wide)
+	return eme.New(must(aes.NewCipher(wide)))
+}
+
 // Open reports false unless the partner sealed this body for this round.
 func (d *Drop) Open(b Body) (p Payload, ok bool) { return d.Incoming().Open(b) }
 
@@ -55,8 +76,13 @@ func (BodyKey) Format(f fmt.State, _ rune) { io.WriteString(f, "[redacted]") }
 // Incoming is the key that Open uses.
 func (d *Drop) Incoming() BodyKey { return d.recv }
 
-// Open reports false unless the body was sealed under this key.
+// Open reports false unless the body was sealed under this key, by Seal or SealWide. It always tries both.
 func (k BodyKey) Open(b Body) (p Payload, ok bool) {
 	_, err := newAEAD(k[:]).Open(p[:0], zeroNonce(), b[:], nil)
-	return p, err == nil
+
+	plain := wideCipher(k).Decrypt(make([]byte, aes.BlockSize), b[:])
+	defer clear(plain)
+	wide := subtle.ConstantTimeCompare(plain[PayloadSize:], make([]byte, len(b)-PayloadSize))
+	subtle.ConstantTimeCopy(wide, p[:], plain[:PayloadSize])
+	return p, err == nil || wide == 1
 }
