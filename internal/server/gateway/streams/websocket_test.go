@@ -116,7 +116,7 @@ func TestTheWebPortClosesWhatTheUsualOneWould(t *testing.T) {
 		"a stranger":         {func(f *fixture) net.Conn { return f.dialWebPort(proxy.Next()) }, nil, 0},
 		"no request":         {func(f *fixture) net.Conn { return f.dialWebPort(proxy) }, nil, patience},
 		"half a request":     {func(f *fixture) net.Conn { return f.dialWebPort(proxy) }, []byte("GET / HTTP/1.1\r\n"), patience},
-		"an endless request": {func(f *fixture) net.Conn { return f.dialWebPort(proxy) }, filled(5000, 'A'), 0},
+		"an endless request": {func(f *fixture) net.Conn { return f.dialWebPort(proxy) }, filled(17_000, 'A'), 0},
 		"no first byte":      {func(f *fixture) net.Conn { return f.proxied(1) }, nil, patience},
 		"an idle client":     {func(f *fixture) net.Conn { return f.proxied(1) }, framedRequests(1, 1), (idlePeriods + 1) * period},
 		"a wrong length":     {func(f *fixture) net.Conn { return f.proxied(1) }, []byte{0, 5}, time.Second},
