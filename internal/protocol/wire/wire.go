@@ -70,6 +70,23 @@ func Pad(request []byte, to netip.Addr) []byte {
 	return append(request, make([]byte, size-len(request))...)
 }
 
+// Yielding is the first byte of a claim's padding if its client was never told that the onion was accepted. Such claims
+// can be a whole crowd's, and wait apart from the others. The byte is not sealed, so that the kernel can sort them.
+// It only gives a place away, and a gateway that ignores it still answers.
+const Yielding = 1
+
+// PadYielding is Pad for a claim that yields.
+func PadYielding(claim []byte) []byte {
+	datagram := Pad(claim, netip.Addr{})
+	datagram[ShortSize] = Yielding
+	return datagram
+}
+
+// Yields reports whether a datagram is a claim that yields.
+func Yields(datagram []byte) bool {
+	return len(datagram) == ShortDatagram && datagram[ShortSize] == Yielding
+}
+
 // Unpad returns the request in a datagram, or nil if the datagram's length is not that of a request
 // that has paid. A client behind NAT64 pads for IPv6, and arrives over IPv4.
 func Unpad(datagram []byte, from netip.Addr) []byte {

@@ -72,8 +72,10 @@ func (m *Machine) Encode(s *wire.Sealer, buffer []byte, a Action) []byte {
 
 	r := wire.Request{Kind: wire.Kind(a.Message), Round: a.Round}
 	credential := &m.credential
+	yields := false
 	if a.Message != Keys {
 		o := m.owed(a.Round)
+		yields = a.Message == Claim && a.Link == Datagram && o.uploads > 0 && !o.accepted
 		r.Shard = o.shard
 		r.Onion = o.onion
 		r.ID = o.id
@@ -89,7 +91,11 @@ func (m *Machine) Encode(s *wire.Sealer, buffer []byte, a Action) []byte {
 		m.backup.mark = sent.exchange.Nonce[0]
 	}
 	m.remember(sent)
-	return s.Request(buffer, &m.sent[len(m.sent)-1].exchange, &credential.Ticket, &r)
+	request := s.Request(buffer, &m.sent[len(m.sent)-1].exchange, &credential.Ticket, &r)
+	if yields {
+		return wire.PadYielding(request)
+	}
+	return request
 }
 
 // Exchange returns that of the request or the Hello that was encoded last, with which its responses can be checked.

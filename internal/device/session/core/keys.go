@@ -188,6 +188,8 @@ func (m *Machine) idleTime() time.Duration {
 		return period * 5 / 8
 	case m.overloaded() && m.usesTLS():
 		return m.beforeUploads(m.askedAt+period*7/4+m.draw(m.askedAt, 2*period, saltDelay)) - m.askedAt
+	case m.overloaded() && m.misses == 1: // one silence is more likely a loss than a full queue
+		return m.beforeUploads(m.askedAt+period) - m.askedAt
 	case m.overloaded():
 		return m.beforeUploads(m.askedAt+period*9/4+m.draw(m.askedAt, 4*period, saltDelay)) - m.askedAt
 	}
