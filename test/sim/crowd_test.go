@@ -34,6 +34,8 @@ type crowd struct {
 	linger int
 	// visit, if it is set, returns a client's first and last round. It arrives during the round before its first.
 	visit func(client int) (first, last int)
+	// earlyArrivals makes every client arrive in the first round instead, so that it has a ticket when its visit begins.
+	earlyArrivals bool
 	// offset, if it is set, returns how long after a round opens a client uploads.
 	offset func(client int) time.Duration
 	// during, if it is set, runs beside the clients.
@@ -79,6 +81,11 @@ func (f figures) share() float64 { return float64(f.in) / float64(max(f.due, 1))
 // late reports whether a round aborted, or an accepted client waited for longer than a limit.
 func (f figures) late(limit time.Duration) bool {
 	return !f.committed || f.unanswered > 0 || f.latency > limit
+}
+
+// keepsClientsWaiting reports whether a round aborted, or missed the limits on time for an overload.
+func (f figures) keepsClientsWaiting() bool {
+	return f.late(2*period) || f.untold > 0 || f.slowest > 4*period
 }
 
 // laterThan counts the accepted clients that had no reply within a limit.
@@ -149,7 +156,11 @@ func (c crowd) play(w *world, onions *onionStock, client int, all []figures) {
 	}
 	r := mrand.New(mrand.NewPCG(c.seed, uint64(2+client)))
 	opens := func(round int) time.Duration { return time.Duration(round-1) * period }
-	w.sleepUntil(max(opens(first-1), 0) + between(r, 0, min(opens(first)+period/6, period)))
+	arrives := first
+	if c.earlyArrivals {
+		arrives = 1
+	}
+	w.sleepUntil(max(opens(arrives-1), 0) + between(r, 0, min(opens(arrives)+period/6, period)))
 
 	cfg := session.Config{Seed: r.Uint64(), Gateway: -1, Dial: w.dialer(client), Route: onions.route}
 	s := w.newSession(w.observed(cfg, client), c.tlsOneIn == 0 || client%c.tlsOneIn != 0)

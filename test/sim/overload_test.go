@@ -57,8 +57,8 @@ func TestBugLinksCarryWhatFitsInAnOverload(t *testing.T) {
 	})
 }
 
-// testOverload applies a shortage to every gateway's machine. Each of the usual loads misses the targets widely in every run:
-// at 3, the fourth round takes about half of its target. That load must still commit every round, and reply.
+// testOverload applies a shortage to every gateway's machine. A load of 10 misses the targets widely in every run.
+// A load of 3 must keep those on time. It meets the one on the share in about one run of five, so that is only logged.
 func testOverload(t *testing.T, usualLoads string, shortage func(c *crowd, load float64) fault) {
 	eachLoad(t, usualLoads, func(t *testing.T, load float64) {
 		c := newShortCrowd()
@@ -86,10 +86,14 @@ func testOverload(t *testing.T, usualLoads string, shortage func(c *crowd, load 
 			t.Log("limits that were missed:", missed)
 			return
 		}
-		if load <= 3 && slices.ContainsFunc(rounds, func(f figures) bool { return f.late(4 * period) }) {
-			t.Error("a round aborted, or kept a reply for over four periods")
+		if load > 3 {
+			knownbug.FailsWith(t, missed)
+			return
 		}
-		knownbug.FailsWith(t, missed)
+		t.Log("limits that were missed:", missed)
+		if slices.ContainsFunc(rounds, figures.keepsClientsWaiting) {
+			t.Error("a round aborted, or kept a reply for over two periods, or an outcome for over four")
+		}
 	})
 }
 

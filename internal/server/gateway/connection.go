@@ -27,7 +27,7 @@ func (g *Gateway) readConnections() {
 			if len(m.Bytes) == wire.GreetingSize {
 				in.greet(m)
 			} else {
-				in.add(m.Bytes, peer{conn: m.Conn}, 0, m.State)
+				in.add(m.Bytes, peer{conn: m.Conn}, 0, m.State, false)
 			}
 		}
 		in.run()

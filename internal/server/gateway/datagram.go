@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"errors"
+	"math"
 	"net"
 	"net/netip"
 	"runtime"
@@ -41,8 +42,6 @@ type queueingSocket interface {
 	Dropped() uint64
 	// LimitQueue makes it hold about so many. Zero restores its full length.
 	LimitQueue(datagrams int)
-	// KeepOnly makes it drop datagrams of any other length. Zero ends that. Only the reader calls it.
-	KeepOnly(length int)
 }
 
 // A bufferingSocket is a Socket that knows how many bytes it has written which have not left the machine.
@@ -57,7 +56,9 @@ func (g *Gateway) unsent() (total int) {
 	return total
 }
 
-func (g *Gateway) allSockets() []Socket { return slices.Concat(g.Sockets, g.HelloSockets) }
+func (g *Gateway) allSockets() []Socket {
+	return slices.Concat(g.Sockets, g.ClaimSockets, g.HelloSockets)
+}
 
 func dropped(sockets []Socket) (total uint64) {
 	for _, socket := range sockets {
@@ -70,9 +71,11 @@ func dropped(sockets []Socket) (total uint64) {
 
 // limitQueues makes the sockets hold what so many cores can serve before its clients repeat it. Zero removes the limit.
 // In a longer queue every request would wait, and so be repeated four times. What the kernel drops costs nothing.
+// Claims have no deadline and are seldom repeated, so they keep their whole queues, unless reading those would take all the time.
 func (g *Gateway) limitQueues(cores float64) {
 	for _, socket := range g.allSockets() {
-		if s, ok := socket.(queueingSocket); ok && cores == 0 {
+		whole := cores == 0 || (slices.Contains(g.ClaimSockets, socket) && !g.load.starved())
+		if s, ok := socket.(queueingSocket); ok && whole {
 			s.LimitQueue(0)
 		} else if ok {
 			s.LimitQueue(max(int(cores*float64(tolerableLag(g.Net.Period)/requestCost))/len(g.Sockets), 2*batchSize))
@@ -113,7 +116,8 @@ func (g *Gateway) readDatagrams(socket Socket) {
 		datagrams[k].Data = make([]byte, wire.MaxDatagram+1) // one byte more, to detect a datagram that is too long
 	}
 	in := newInbox(g)
-	filter := claimFilter{socket: socket}
+	forClaims := slices.Contains(g.ClaimSockets, socket)
+	var claims claimReader
 	in.forHellos = slices.Contains(g.HelloSockets, socket)
 
 	for g.ctx.Err() == nil {
@@ -128,50 +132,58 @@ func (g *Gateway) readDatagrams(socket Socket) {
 		if in.forHellos {
 			g.giveWay(began)
 		}
-		filter.afterBatch(datagrams[:n], g.load.starved())
+		if forClaims {
+			claims.afterBatch(g, n, in.lag)
+		} else {
+			g.awaitClaims()
+		}
 		if n < batchSize || !g.load.starved() { // taking turns would leave all the time to connections, whose batches cost ten times as much
 			in.afterBatch(n == batchSize)
 		}
 	}
 }
 
-// isStale reports whether the client of a KeyQuery will have asked elsewhere, and would ignore the answer.
-func (g *Gateway) isStale(query *Datagram) bool { return query.Age > max(g.Net.Period/4, time.Second) }
-
 // manyClaims, in one pass of a starved gateway's reader, show that it owes more outcomes than it can soon send.
 const manyClaims = 16
 
-// A claimFilter keeps a starved gateway's queue for claims, while there are many. Such a gateway reads only a sample of
-// what is sent, and most of that asks for keys, which it could not use. The kernel drops those for nothing.
-type claimFilter struct {
-	socket Socket
-	claims int // in this pass, which ends when the queue is empty
-	on     bool
+// A claimReader tells the other readers while claims are queueing.
+type claimReader struct {
+	read   int // in this pass, which ends when the queue is empty
+	behind bool
 }
 
-func (f *claimFilter) afterBatch(batch []Datagram, starved bool) {
-	s, ok := f.socket.(queueingSocket)
-	if !ok || (!starved && !f.on) {
-		return
+func (r *claimReader) afterBatch(g *Gateway, n int, lag time.Duration) {
+	r.read += n
+	behind := (n == batchSize && lag >= behindAfter) || (g.load.starved() && r.read >= manyClaims)
+	if behind && !r.behind {
+		g.claims.unread.Add(1)
+	} else if r.behind && !behind {
+		g.claims.unread.Add(-1)
 	}
-	for k := range batch {
-		if len(batch[k].Data) == wire.ShortDatagram {
-			f.claims++
+	r.behind = behind
+	if n < batchSize {
+		r.read = 0
+	}
+}
+
+// awaitClaims holds up another reader for up to a period while claims are queueing, unless uploads are due and can
+// be served. Its requests would only bring more uploads to leave out, and what the kernel drops meanwhile costs nothing.
+func (g *Gateway) awaitClaims() {
+	for began := time.Now(); g.claims.unread.Load() > 0 && time.Since(began) < g.Net.Period; {
+		pause := 4 * longReadPause
+		if g.load.starved() {
+			pause = g.Net.Period / 2
+		} else if !g.load.overloaded() || g.isUploadTime(g.Relay.Now()) {
+			return
+		}
+		if !sleep.UntilTick(g.ctx, pause) {
+			return
 		}
 	}
-
-	ended := len(batch) < batchSize
-	on := starved && (f.claims >= manyClaims || (f.on && !ended))
-	if on && !f.on {
-		s.KeepOnly(wire.ShortDatagram)
-	} else if f.on && !on {
-		s.KeepOnly(0)
-	}
-	f.on = on
-	if ended {
-		f.claims = 0
-	}
 }
+
+// isStale reports whether the client of a KeyQuery will have asked elsewhere, and would ignore the answer.
+func (g *Gateway) isStale(query *Datagram) bool { return query.Age > max(g.Net.Period/4, time.Second) }
 
 // waited takes the age of a batch's oldest request.
 func (in *inbox) waited(age time.Duration) {
@@ -199,12 +211,23 @@ func (in *inbox) afterBatch(more bool) {
 	}
 }
 
+// patience is the longest wait after which a long request is still answered. A starved gateway is always late, and
+// its clients must hear the share. One that is only overloaded gets to the uploads that are behind the stale requests.
+func (g *Gateway) patience() time.Duration {
+	switch {
+	case g.load.starved():
+		return g.Net.Period
+	case g.load.overloaded():
+		return max(g.Net.Period/4, time.Second)
+	}
+	return math.MaxInt64
+}
+
 // handleDatagrams handles up to batchSize datagrams. It ignores any that fails authentication or is
 // shorter than its responses, because its source address may be a victim's.
 func (g *Gateway) handleDatagrams(in *inbox, datagrams []Datagram) {
 	in.begin()
-	starved := g.load.starved()
-	uploadsFirst := g.load.overloaded() && !starved && g.isUploadTime(in.now)
+	patience := g.patience()
 	in.linkQueue = g.linkQueue()
 	in.waited(datagrams[0].Age)
 
@@ -213,14 +236,10 @@ func (g *Gateway) handleDatagrams(in *inbox, datagrams []Datagram) {
 		message := wire.Unpad(d.Data, d.Peer.Addr())
 		switch {
 		case d.Peer.Port() == 0:
-		case len(message) == wire.ShortSize && uploadsFirst && in.lag > tolerableLag(g.Net.Period):
-			// Uploads have a deadline, and claims are repeated, so only claims may give way. This also keeps
-			// the queue short. A long request always gets its Answer: its client would otherwise turn to TLS.
-			// A starved gateway is always this late, and lets hardly anybody upload.
-		case len(message) == wire.LongSize && starved && in.lag > g.Net.Period:
+		case len(message) == wire.LongSize && in.lag > patience:
 			// It has been repeated or given up.
 		case message != nil:
-			in.add(message, peerOf(d), d.Age, nil)
+			in.add(message, peerOf(d), d.Age, nil, wire.Yields(d.Data))
 		case len(d.Data) == wire.KeyQuerySize && in.linkQueue > handshakeQueue:
 			// A handshake is turned away at its first step, so that the link carries only those that will end.
 		case len(d.Data) == wire.KeyQuerySize && g.isStale(d):

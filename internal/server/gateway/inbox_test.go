@@ -169,7 +169,7 @@ func TestAStopAcrossTheDeadlineSendsNoClientElsewhere(t *testing.T) {
 				if !readsClockFirst {
 					b.in.begin()
 				}
-				b.in.add(d.Data[:wire.LongSize], peerOf(&d), 0, nil)
+				b.in.add(d.Data[:wire.LongSize], peerOf(&d), 0, nil, false)
 				b.in.run()
 
 				a, _ := x.OpenAnswer(b.last)

@@ -22,7 +22,6 @@ type machine struct {
 	percent  atomic.Int64 // of a core that it could have
 	reported atomic.Int32 // the gateway's last report
 	dropped  atomic.Uint64
-	kept     atomic.Int32
 
 	mu   sync.Mutex
 	at   time.Time
@@ -42,15 +41,14 @@ func (m *machine) limit(percent int64) {
 	m.percent.Store(percent)
 }
 
-// A crowdedSocket has a queue that overflows on request, and notes the length that it is told to keep.
+// A crowdedSocket has a queue that overflows on request.
 type crowdedSocket struct {
 	gateway.Socket
 	*machine
 }
 
-func (s crowdedSocket) Dropped() uint64     { return s.dropped.Load() }
-func (crowdedSocket) LimitQueue(int)        {}
-func (s crowdedSocket) KeepOnly(length int) { s.kept.Store(int32(length)) }
+func (s crowdedSocket) Dropped() uint64 { return s.dropped.Load() }
+func (crowdedSocket) LimitQueue(int)    {}
 
 // overflow keeps the gateway's queue full for a time.
 func (m *machine) overflow(d time.Duration) {
@@ -212,7 +210,7 @@ func TestAFloodDoesNotMakeAGatewayShedClients(t *testing.T) {
 }
 
 // "Go elsewhere" would make a TLS client give up the connection on which it is owed its outcome.
-func TestAnOverloadedGatewayKeepsItsClientsAndPutsUploadsFirst(t *testing.T) {
+func TestAnOverloadedGatewayKeepsItsClientsAndAnswersTheirClaims(t *testing.T) {
 	withMachine(t, func(s *server, m *machine) {
 		s.sleepUntil(3, -period/2)
 		u := upload(3)
@@ -225,7 +223,7 @@ func TestAnOverloadedGatewayKeepsItsClientsAndPutsUploadsFirst(t *testing.T) {
 			s.in <- gateway.Datagram{Peer: c.address, Data: c.seal(s, r), Age: period / 10}
 		}
 		time.Sleep(time.Second)
-		if got := c.receive(s); got.only() != wire.Accepted {
+		if got := c.receive(s); got.count(wire.Accepted) != 1 || s.replies(got, u) != 1 {
 			s.Errorf("an upload and a claim that had waited got %v", got)
 		}
 		if got := c.ask(s, claimOf(u)); s.replies(got, u) != 1 {
@@ -321,7 +319,7 @@ func TestAnOverloadedGatewayProvesThatARoundAborted(t *testing.T) {
 	})
 }
 
-func TestAStarvedGatewayKeepsItsQueueForClaims(t *testing.T) {
+func TestAStarvedGatewayAnswersClaimsThatHaveWaited(t *testing.T) {
 	withMachine(t, func(s *server, m *machine) {
 		s.sleepUntil(3, -period/2)
 		clients := s.newClients(20, 0, 100)
@@ -339,15 +337,6 @@ func TestAStarvedGatewayKeepsItsQueueForClaims(t *testing.T) {
 			if got := c.receive(s); s.replies(got, u) != 1 {
 				s.Fatalf("a claim that had waited got %v", got)
 			}
-		}
-		if length := m.kept.Load(); length != wire.ShortDatagram {
-			s.Errorf("with many claims, the socket keeps the length %d", length)
-		}
-
-		s.lag()
-		time.Sleep(time.Second)
-		if length := m.kept.Load(); length != 0 {
-			s.Errorf("without claims, the socket keeps the length %d", length)
 		}
 	})
 }

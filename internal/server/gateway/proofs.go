@@ -26,6 +26,7 @@ func newLateProofs() (limits [classes]*rate.Limiter) {
 	for c := range limits {
 		limits[c] = rate.NewLimiter(lateProofsPerSecond, lateProofsPerSecond)
 	}
+	limits[yielding] = limits[sparse]
 	return limits
 }
 

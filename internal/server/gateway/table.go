@@ -67,6 +67,7 @@ type class int
 const (
 	participant class = iota // the ticket had an upload accepted in or next to the claimed round
 	sparse                   // its prefix is not busy; most clients that have just reconnected are here
+	yielding                 // either of those, once its round has ended, if it yields and its prefix is not busy
 	other                    // any other claim, and any further one with the same serial
 	classes
 )

@@ -14,11 +14,13 @@ import (
 
 func TestEverySocketOfANameAnswersBothFamilies(t *testing.T) {
 	addresses := fakedns.UseLoopback(t)
-	requests, handshakes, local, err := ListenApart(t.Context(), "gateway.example:0", 1)
+	group, err := ListenApart(t.Context(), "gateway.example:0", 1)
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer closeAll(slices.Concat(requests, handshakes))
+	requests, local := group.Requests, group.Local
+	all := slices.Concat(requests, group.Handshakes, group.Claims)
+	defer closeAll(all)
 	if len(requests) != len(addresses) {
 		t.Fatalf("%d sockets for %v", len(requests), addresses)
 	}
@@ -38,7 +40,7 @@ func TestEverySocketOfANameAnswersBothFamilies(t *testing.T) {
 		asked = append(asked, in...)
 	}
 
-	for k, s := range slices.Concat(requests, handshakes) {
+	for k, s := range all {
 		s.WriteBatch(slices.Clone(asked))
 		for _, peer := range peers {
 			peer.SetReadDeadline(time.Now().Add(time.Minute))

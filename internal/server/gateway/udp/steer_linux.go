@@ -9,8 +9,8 @@ import (
 	"github.com/harborline/deaddrop/internal/server/gateway"
 )
 
-// steer has the kernel give handshakes to the second half of a group of sockets, and all else to the first half.
-// Within each half, a hash of the sender's address and port chooses the socket, as it does by default.
+// steer has the kernel give each kind of datagram to its own part of a group of sockets.
+// Within each part, a hash of the sender's address and port chooses the socket, as it does by default.
 // If the kernel refuses the program, it spreads all kinds over all the sockets.
 func steer(group []gateway.Socket) {
 	const (
@@ -18,9 +18,12 @@ func steer(group []gateway.Socket) {
 		load     = unix.BPF_LD | unix.BPF_ABS
 		equals   = unix.BPF_JMP | unix.BPF_JEQ | unix.BPF_K
 	)
-	half := uint32(len(group) / 2)
+	each := uint32(len(group) / kinds)
 	save := unix.SockFilter{Code: unix.BPF_MISC | unix.BPF_TAX}
 	addSaved := unix.SockFilter{Code: unix.BPF_ALU | unix.BPF_ADD | unix.BPF_X}
+	choose := func(kind uint32) unix.SockFilter {
+		return unix.SockFilter{Code: unix.BPF_LD | unix.BPF_IMM, K: kind * each}
+	}
 	result := unix.SockFilter{Code: unix.BPF_RET | unix.BPF_A}
 
 	program := []unix.SockFilter{
@@ -40,18 +43,21 @@ func steer(group []gateway.Socket) {
 		// Hash that, by multiplying and shifting.
 		{Code: unix.BPF_ALU | unix.BPF_MUL, K: rand.Uint32() | 1},
 		{Code: unix.BPF_ALU | unix.BPF_RSH, K: 24},
-		{Code: unix.BPF_ALU | unix.BPF_MOD, K: half},
+		{Code: unix.BPF_ALU | unix.BPF_MOD, K: each},
 		save,
 
-		// Choose the half.
+		// Choose the part.
 		{Code: unix.BPF_LD | unix.BPF_W | unix.BPF_LEN},
-		{Code: equals, K: uint32(wire.KeyQuerySize), Jt: 3},
-		{Code: equals, K: uint32(wire.HelloSize), Jt: 2},
-		{Code: unix.BPF_MISC | unix.BPF_TXA},
-		result,
-		{Code: unix.BPF_LD | unix.BPF_IMM, K: half},
-		addSaved,
-		result,
+		{Code: equals, K: uint32(wire.ShortDatagram), Jt: 8},
+		{Code: equals, K: uint32(wire.KeyQuerySize), Jt: 4},
+		{Code: equals, K: uint32(wire.HelloSize), Jt: 3},
+		choose(longRequests), addSaved, result,
+		choose(handshakes), addSaved, result,
+
+		{Code: load | unix.BPF_B, K: uint32(wire.ShortSize)},
+		{Code: equals, K: wire.Yielding, Jt: 3},
+		choose(claims), addSaved, result,
+		choose(yieldingClaims), addSaved, result,
 	}
 	unix.SetsockoptSockFprog(group[0].(*socket).fd, unix.SOL_SOCKET, unix.SO_ATTACH_REUSEPORT_CBPF, &unix.SockFprog{Len: uint16(len(program)), Filter: &program[0]})
 }

@@ -11,52 +11,62 @@ import (
 	"github.com/harborline/deaddrop/internal/server/gateway"
 )
 
-// Nobody reads while the handshakes arrive, and there are far more than the queues hold.
-func TestAStormOfHandshakesDisplacesNoClaim(t *testing.T) {
-	const clients = 200
+// Nobody reads while the datagrams arrive, and the storm is far more than the queues hold.
+func TestAStormOfOtherDatagramsDisplacesNoneOfAKind(t *testing.T) {
+	const clients = 100
+	samples := [kinds][][]byte{
+		longRequests:   {make([]byte, wire.LongDatagram4), make([]byte, wire.LongDatagram6)},
+		handshakes:     {make([]byte, wire.KeyQuerySize), make([]byte, wire.HelloSize)},
+		claims:         {make([]byte, wire.ShortDatagram)},
+		yieldingClaims: {wire.PadYielding(make([]byte, wire.ShortSize))},
+	}
 	for _, addresses := range [][2]string{{"127.0.0.1:0", "127.0.0.1"}, {":0", "127.0.0.1"}, {"[::1]:0", "::1"}} {
-		requests, handshakes, local, err := ListenApart(t.Context(), addresses[0], 2)
-		if err != nil && addresses[1] == "::1" {
-			continue // this machine has no IPv6
-		} else if err != nil {
-			t.Fatal(err)
-		}
-		all := slices.Concat(requests, handshakes)
-		defer closeAll(all)
-		for _, s := range all {
-			s.(*socket).LimitQueue(clients)
-		}
-
-		local.IP = net.ParseIP(addresses[1])
-		for range clients {
-			peer := nt.Must(net.DialUDP("udp", nil, local))
-			defer peer.Close()
-			for range 10 {
-				nt.Must(peer.Write(make([]byte, wire.KeyQuerySize)))
-				nt.Must(peer.Write(make([]byte, wire.HelloSize)))
+		for calm := range kinds {
+			group, err := ListenApart(t.Context(), addresses[0], 2)
+			if err != nil && addresses[1] == "::1" {
+				continue // this machine has no IPv6
+			} else if err != nil {
+				t.Fatal(err)
 			}
-			nt.Must(peer.Write(make([]byte, wire.ShortDatagram)))
-		}
-
-		var claims [2]int
-		for end := time.Now().Add(10 * time.Second); claims[0]+claims[1] < clients && time.Now().Before(end); time.Sleep(time.Millisecond) {
-			for k, s := range requests {
-				claims[k] += waitingClaims(s)
+			all := slices.Concat(group.Requests, group.Handshakes, group.Claims)
+			defer closeAll(all)
+			for _, s := range all {
+				s.(*socket).LimitQueue(2 * clients)
 			}
-		}
-		if claims[0]+claims[1] != clients || min(claims[0], claims[1]) == 0 {
-			t.Errorf("%s: of %d claims, the sockets for requests had %v", addresses[0], clients, claims)
+
+			group.Local.IP = net.ParseIP(addresses[1])
+			for k := range clients {
+				peer := nt.Must(net.DialUDP("udp", nil, group.Local))
+				defer peer.Close()
+				for kind, some := range samples {
+					for i := 0; i < 10 && kind != calm; i++ {
+						nt.Must(peer.Write(some[i%len(some)]))
+					}
+				}
+				nt.Must(peer.Write(samples[calm][k%len(samples[calm])]))
+			}
+
+			var got [2]int
+			for end := time.Now().Add(10 * time.Second); got[0]+got[1] < clients && time.Now().Before(end); time.Sleep(time.Millisecond) {
+				for k := range got {
+					got[k] += waiting(all[2*calm+k], samples[calm])
+				}
+			}
+			if got[0]+got[1] != clients || min(got[0], got[1]) == 0 {
+				t.Errorf("%s: of %d datagrams of kind %d, its sockets had %v", addresses[0], clients, calm, got)
+			}
 		}
 	}
 }
 
-func waitingClaims(s gateway.Socket) (claims int) {
+// waiting reads a batch, and counts the datagrams that are one of the samples.
+func waiting(s gateway.Socket, samples [][]byte) (n int) {
 	s.(*socket).lastRead = time.Now() // so that the read does not wait
 	batch := buffers(64, wire.MaxDatagram)
 	for _, d := range batch[:nt.Must(s.ReadBatch(batch))] {
-		if len(d.Data) == wire.ShortDatagram {
-			claims++
+		if slices.ContainsFunc(samples, func(sample []byte) bool { return slices.Equal(sample, d.Data) }) {
+			n++
 		}
 	}
-	return claims
+	return n
 }

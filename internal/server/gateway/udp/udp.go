@@ -16,45 +16,60 @@ import (
 // net.core.rmem_max. A request takes up to 2.3 kB of it.
 const BufferSize = 4 << 20
 
-// ListenApart is Listen, with as many sockets again for the datagrams of handshakes, where the system allows that.
-// A name with an IPv4 and an IPv6 address gets that many for each.
-func ListenApart(ctx context.Context, address string, n int) (requests, handshakes []gateway.Socket, local *net.UDPAddr, err error) {
+// A Group is the sockets of one address. Each kind of datagram has queues of its own, so that a crowd
+// that sends one kind displaces no other. Where the system does not allow that, Requests takes all.
+type Group struct {
+	Requests, Handshakes []gateway.Socket
+	Claims               []gateway.Socket // half of them take the claims that yield
+	Local                *net.UDPAddr
+}
+
+// The kinds of datagram, in the order in which their sockets are opened.
+const (
+	longRequests = iota
+	handshakes
+	claims
+	yieldingClaims
+	kinds
+)
+
+// ListenApart is Listen for each kind of datagram. A name with an IPv4 and an IPv6 address gets that many sockets for each.
+func ListenApart(ctx context.Context, address string, n int) (group Group, err error) {
+	var sockets [kinds][]gateway.Socket
 	families := 0
 	err = dualstack.Each(ctx, address, func(address string) (net.Addr, error) {
-		r, h, at, err := listenApart(ctx, address, n)
-		if err != nil {
-			return nil, err
+		var at *net.UDPAddr
+		var opened []gateway.Socket
+		for kind := range kinds {
+			more, local, err := Listen(ctx, address, n)
+			if err != nil {
+				return nil, err
+			}
+			sockets[kind] = append(sockets[kind], more...)
+			opened = append(opened, more...)
+			at = local
+			address = local.String()
+			if maxSockets == 1 {
+				break
+			}
 		}
-		requests = append(requests, r...)
-		handshakes = append(handshakes, h...)
-		local = cmp.Or(local, at)
+		steer(opened)
+		group.Local = cmp.Or(group.Local, at)
 		families++
 		return at, nil
 	})
 	if err != nil {
-		closeAll(slices.Concat(requests, handshakes))
-		return nil, nil, nil, err
+		closeAll(slices.Concat(sockets[:]...))
+		return Group{}, err
 	}
 
-	if families == 2 {
-		pair(requests)
-		pair(handshakes)
+	for k := 0; families == 2 && k < kinds; k++ {
+		pair(sockets[k])
 	}
-	return requests, handshakes, local, nil
-}
-
-func listenApart(ctx context.Context, address string, n int) (requests, handshakes []gateway.Socket, local *net.UDPAddr, err error) {
-	requests, local, err = Listen(ctx, address, n)
-	if err != nil || maxSockets == 1 {
-		return requests, nil, local, err
-	}
-	handshakes, _, err = Listen(ctx, local.String(), n)
-	if err != nil {
-		closeAll(requests)
-		return nil, nil, nil, err
-	}
-	steer(slices.Concat(requests, handshakes))
-	return requests, handshakes, local, nil
+	group.Requests = sockets[longRequests]
+	group.Handshakes = sockets[handshakes]
+	group.Claims = slices.Concat(sockets[claims], sockets[yieldingClaims])
+	return group, nil
 }
 
 func closeAll(sockets []gateway.Socket) {

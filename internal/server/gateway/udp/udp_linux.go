@@ -3,7 +3,6 @@ package udp
 import (
 	"encoding/binary"
 	"errors"
-	"math"
 	"net"
 	"net/netip"
 	"sync"
@@ -51,7 +50,6 @@ type socket struct {
 	inUse    sync.RWMutex // keeps fd from being closed, and reused, during a call
 	in       headers      // for the one reader
 	lastRead time.Time    // when it last got a datagram
-	filtered bool         // see KeepOnly
 }
 
 // idleAfter is how long a socket must have had no datagram before its reader waits for one.
@@ -117,32 +115,8 @@ func (s *socket) Unsent() int {
 	return bytes
 }
 
-// KeepOnly attaches a socket filter, with which the kernel drops datagrams of any other length before they
-// take room in the receive buffer. Zero removes it. If the kernel refuses the filter, it keeps all as before.
-// Only the reader may call it. ReadBatch does not wait meanwhile, so that the reader can always remove the filter.
-func (s *socket) KeepOnly(length int) {
-	const udpHeader = 8
-	program := []unix.SockFilter{
-		{Code: unix.BPF_LD | unix.BPF_W | unix.BPF_LEN},
-		{Code: unix.BPF_JMP | unix.BPF_JEQ | unix.BPF_K, K: uint32(udpHeader + length), Jf: 1},
-		{Code: unix.BPF_RET | unix.BPF_K, K: math.MaxUint32}, // keep all of it
-		{Code: unix.BPF_RET | unix.BPF_K, K: 0},              // drop it
-	}
-	s.filtered = length > 0
-
-	s.inUse.RLock()
-	defer s.inUse.RUnlock()
-	switch {
-	case s.closed.Load():
-	case s.filtered:
-		unix.SetsockoptSockFprog(s.fd, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &unix.SockFprog{Len: uint16(len(program)), Filter: &program[0]})
-	default:
-		unix.SetsockoptInt(s.fd, unix.SOL_SOCKET, unix.SO_DETACH_FILTER, 0)
-	}
-}
-
 // Dropped is how many datagrams the kernel has dropped since the socket was opened,
-// mostly because its receive buffer was full, or by KeepOnly. It is zero if the kernel does not say.
+// mostly because its receive buffer was full. It is zero if the kernel does not say.
 func (s *socket) Dropped() uint64 {
 	s.inUse.RLock()
 	defer s.inUse.RUnlock()
@@ -239,7 +213,7 @@ func (s *socket) ReadBatch(datagrams []gateway.Datagram) (int, error) {
 		h.messages[k].SetControllen(int(unsafe.Sizeof(p.control)))
 	}
 
-	mayWait := time.Since(s.lastRead) > idleAfter && !s.filtered
+	mayWait := time.Since(s.lastRead) > idleAfter
 	n, err := s.call(unix.SYS_RECVMMSG, h.messages[:len(datagrams)], unix.MSG_WAITFORONE, mayWait)
 	now := time.Now()
 	if n > 0 {
