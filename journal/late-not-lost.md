@@ -33,7 +33,7 @@ An accepted onion's reply is sent once, unasked, and nearly always arrives withi
 2. **That backlog outlasts the crowd.** A starved gateway answers one round of each class of claim in a pass, and then pauses for a quarter of a period. Meanwhile the same claims come again, and some clients were sent one outcome six times. The last outcome came 5 to 15 periods after the crowd had left.
 3. **Claims kept their phase,** so some clients met the gateway's busiest moment every time. That is [bug 466](bugs/bug-466-claims-keep-their-phase.md).
 
-Only the third is fixed. With 0.04 cores, the last outcome then came five periods after the crowd, where it took nine. With 0.025, the gateways were starved, the second reason decided, and the fix gained nothing that one run can show.
+Only the third was fixed then, and [the others later](claims-apart.md). With 0.04 cores, the last outcome then came five periods after the crowd, where it took nine. With 0.025, the gateways were starved, the second reason decided, and the fix gained nothing that one run can show.
 
 ## Clients return slowly
 

@@ -341,7 +341,7 @@ The sixth fix then made the unread boards its only reason. No board is ever read
 
 ## Open cases with no test in CI
 
-- **[Overloaded gateways leave out more clients than they must](../overload-margins.md#the-goodput)** (bug 33). With all, two thirds or a third of the processor time that they need, about 70%, 45% or 10% of the uploads get in. As an overload begins, outcomes can take eight periods, and almost nothing gets in for five rounds if all clients use TLS. `bench.BenchmarkGoodputUnderOverload` shows it. [After a surge](../late-not-lost.md), a reply that has to be claimed can take 18 periods.
+- **[Overloaded gateways leave out more clients than they must](../overload-margins.md#the-goodput)** (bug 33). With all, two thirds or a third of the processor time that they need, about 70%, 45% or 10% of the uploads get in. As an overload begins, outcomes can take eight periods, and almost nothing gets in for five rounds if all clients use TLS. `bench.BenchmarkGoodputUnderOverload` shows it. The late claims of a surge were [bug 1101](bug-1101-accepted-claims-wait-behind-a-crowd.md), whose fix also replaced the seventh fix's filter.
 - In [overloaded runs](../thirty-machines.md#16-cores-a-position), many clients that were left out had not learnt that a minute after the last round (bug 33). The fix for cold starts has not been tried at that size, and a desk can still wait several periods for a board during one.
 
 A crowd on thirty real machines also [kept accepted onions from their replies](bug-793-replies-wait-for-a-jammed-tunnel.md) while it lasted.

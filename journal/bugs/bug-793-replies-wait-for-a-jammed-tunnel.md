@@ -20,7 +20,7 @@ The run printed five of the accepted onions' histories. The emulated link had dr
 The Answers left within the same three seconds as their uploads arrived, and yet clients got them after 10 to 25 s. So the queue was in front of the kernel, where a gateway cannot put claims first.
 The counts cannot show that every claim that arrived was answered. An accepted newcomer's claim has no priority in the gateway either, since [its ticket is from before its upload](../late-not-lost.md#why-they-are-late).
 
-**What would fix it.** Waiting clients must send less. Giving that claim priority would need a new wire format, since the next ticket would link two rounds.
+**What would fix it.** Waiting clients must send less. That claim [now has priority in the gateway](../claims-apart.md), which does not help in front of the kernel.
 
 **A related case.** With 10,000,000 steady clients, nine TLS clients whose uploads were refused had no outcome 72 s after the last deadline. The five that were printed all used one machine, whose responses over TCP took up to 50 s. No accepted onion lacked its outcome.
 
