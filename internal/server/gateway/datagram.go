@@ -44,6 +44,20 @@ type queueingSocket interface {
 	LimitQueue(datagrams int)
 }
 
+// A steeredSocket is a Socket that may get only claims, so that other requests cannot displace those.
+type steeredSocket interface{ OnlyClaims() bool }
+
+func splitSockets(all []Socket) (others, forClaims []Socket) {
+	for _, socket := range all {
+		if s, ok := socket.(steeredSocket); ok && s.OnlyClaims() {
+			forClaims = append(forClaims, socket)
+		} else {
+			others = append(others, socket)
+		}
+	}
+	return others, forClaims
+}
+
 // A bufferingSocket is a Socket that knows how many bytes it has written which have not left the machine.
 type bufferingSocket interface{ Unsent() int }
 
@@ -57,7 +71,7 @@ func (g *Gateway) unsent() (total int) {
 }
 
 func (g *Gateway) allSockets() []Socket {
-	return slices.Concat(g.Sockets, g.ClaimSockets, g.HelloSockets)
+	return slices.Concat(g.Sockets, g.forClaims, g.HelloSockets)
 }
 
 func dropped(sockets []Socket) (total uint64) {
@@ -74,7 +88,7 @@ func dropped(sockets []Socket) (total uint64) {
 // Claims have no deadline and are seldom repeated, so they keep their whole queues, unless reading those would take all the time.
 func (g *Gateway) limitQueues(cores float64) {
 	for _, socket := range g.allSockets() {
-		whole := cores == 0 || (slices.Contains(g.ClaimSockets, socket) && !g.load.starved())
+		whole := cores == 0 || (slices.Contains(g.forClaims, socket) && !g.load.starved())
 		if s, ok := socket.(queueingSocket); ok && whole {
 			s.LimitQueue(0)
 		} else if ok {
@@ -116,7 +130,7 @@ func (g *Gateway) readDatagrams(socket Socket) {
 		datagrams[k].Data = make([]byte, wire.MaxDatagram+1) // one byte more, to detect a datagram that is too long
 	}
 	in := newInbox(g)
-	forClaims := slices.Contains(g.ClaimSockets, socket)
+	forClaims := slices.Contains(g.forClaims, socket)
 	var claims claimReader
 	in.forHellos = slices.Contains(g.HelloSockets, socket)
 

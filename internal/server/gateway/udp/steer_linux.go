@@ -59,5 +59,11 @@ func steer(group []gateway.Socket) {
 		choose(claims), addSaved, result,
 		choose(yieldingClaims), addSaved, result,
 	}
-	unix.SetsockoptSockFprog(group[0].(*socket).fd, unix.SOL_SOCKET, unix.SO_ATTACH_REUSEPORT_CBPF, &unix.SockFprog{Len: uint16(len(program)), Filter: &program[0]})
+	err := unix.SetsockoptSockFprog(group[0].(*socket).fd, unix.SOL_SOCKET, unix.SO_ATTACH_REUSEPORT_CBPF, &unix.SockFprog{Len: uint16(len(program)), Filter: &program[0]})
+	for _, s := range group[claims*each:] {
+		s.(*socket).onlyClaims = err == nil
+	}
 }
+
+// OnlyClaims reports whether the kernel gives the socket nothing else.
+func (s *socket) OnlyClaims() bool { return s.onlyClaims }

@@ -22,21 +22,24 @@ func TestAStormOfOtherDatagramsDisplacesNoneOfAKind(t *testing.T) {
 	}
 	for _, addresses := range [][2]string{{"127.0.0.1:0", "127.0.0.1"}, {":0", "127.0.0.1"}, {"[::1]:0", "::1"}} {
 		for calm := range kinds {
-			group, err := ListenApart(t.Context(), addresses[0], 2)
+			requests, hellos, local, err := ListenApart(t.Context(), addresses[0], 2)
 			if err != nil && addresses[1] == "::1" {
 				continue // this machine has no IPv6
 			} else if err != nil {
 				t.Fatal(err)
 			}
-			all := slices.Concat(group.Requests, group.Handshakes, group.Claims)
+			all := slices.Concat(requests[:2], hellos, requests[2:])
 			defer closeAll(all)
-			for _, s := range all {
+			for k, s := range all {
+				if s.(*socket).OnlyClaims() != (k/2 >= claims) {
+					t.Errorf("socket %d misnames its kind", k)
+				}
 				s.(*socket).LimitQueue(2 * clients)
 			}
 
-			group.Local.IP = net.ParseIP(addresses[1])
+			local.IP = net.ParseIP(addresses[1])
 			for k := range clients {
-				peer := nt.Must(net.DialUDP("udp", nil, group.Local))
+				peer := nt.Must(net.DialUDP("udp", nil, local))
 				defer peer.Close()
 				for kind, some := range samples {
 					for i := 0; i < 10 && kind != calm; i++ {

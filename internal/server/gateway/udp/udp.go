@@ -16,15 +16,8 @@ import (
 // net.core.rmem_max. A request takes up to 2.3 kB of it.
 const BufferSize = 4 << 20
 
-// A Group is the sockets of one address. Each kind of datagram has queues of its own, so that a crowd
-// that sends one kind displaces no other. Where the system does not allow that, Requests takes all.
-type Group struct {
-	Requests, Handshakes []gateway.Socket
-	Claims               []gateway.Socket // half of them take the claims that yield
-	Local                *net.UDPAddr
-}
-
-// The kinds of datagram, in the order in which their sockets are opened.
+// Each kind of datagram has sockets of its own where the system allows that, so that a crowd which sends one kind
+// displaces no other. They are opened in this order.
 const (
 	longRequests = iota
 	handshakes
@@ -34,42 +27,39 @@ const (
 )
 
 // ListenApart is Listen for each kind of datagram. A name with an IPv4 and an IPv6 address gets that many sockets for each.
-func ListenApart(ctx context.Context, address string, n int) (group Group, err error) {
+func ListenApart(ctx context.Context, address string, n int) (requests, hellos []gateway.Socket, local *net.UDPAddr, err error) {
 	var sockets [kinds][]gateway.Socket
 	families := 0
 	err = dualstack.Each(ctx, address, func(address string) (net.Addr, error) {
 		var at *net.UDPAddr
 		var opened []gateway.Socket
 		for kind := range kinds {
-			more, local, err := Listen(ctx, address, n)
+			more, bound, err := Listen(ctx, address, n)
 			if err != nil {
 				return nil, err
 			}
 			sockets[kind] = append(sockets[kind], more...)
 			opened = append(opened, more...)
-			at = local
-			address = local.String()
+			at = bound
+			address = bound.String()
 			if maxSockets == 1 {
 				break
 			}
 		}
 		steer(opened)
-		group.Local = cmp.Or(group.Local, at)
+		local = cmp.Or(local, at)
 		families++
 		return at, nil
 	})
 	if err != nil {
 		closeAll(slices.Concat(sockets[:]...))
-		return Group{}, err
+		return nil, nil, nil, err
 	}
 
 	for k := 0; families == 2 && k < kinds; k++ {
 		pair(sockets[k])
 	}
-	group.Requests = sockets[longRequests]
-	group.Handshakes = sockets[handshakes]
-	group.Claims = slices.Concat(sockets[claims], sockets[yieldingClaims])
-	return group, nil
+	return slices.Concat(sockets[longRequests], sockets[claims], sockets[yieldingClaims]), sockets[handshakes], local, nil
 }
 
 func closeAll(sockets []gateway.Socket) {

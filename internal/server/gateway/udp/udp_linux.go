@@ -50,6 +50,8 @@ type socket struct {
 	inUse    sync.RWMutex // keeps fd from being closed, and reused, during a call
 	in       headers      // for the one reader
 	lastRead time.Time    // when it last got a datagram
+
+	onlyClaims bool // see steer
 }
 
 // idleAfter is how long a socket must have had no datagram before its reader waits for one.
