@@ -58,6 +58,7 @@ We considered sealing claims with the ticket that *accepted* brings. That would 
 
 - **A sudden tenth of the need** leaves nine uploaders in ten out at once. In the simulator the replies then come within two periods, but the last denial takes 5.4, against 6.4 before. Reading one claim and answering it take 13 µs there, so the denials alone need over two periods of the whole gateway. Its clients claim in the first quarter of each period, so its queue also overflows.
 - **With 27 ms in a period,** as in the test bed's deep overload, nothing has changed: no board is read, and outcomes take up to 45 periods. [Bug 33](bugs/bug-33-overload.md#what-is-still-open) has the arithmetic.
+- **A client whose onion got in, but which never saw *accepted*,** acts as one that was left out, so its reply has only the limit of four periods. In one of about sixty simulated runs a reply took 63 s. We infer that it was such a client's, and the test now judges the two apart.
 - **A jam in front of the machine** drops all kinds alike, so [bug 793](bugs/bug-793-replies-wait-for-a-jammed-tunnel.md) is as it was: 5.8 to 6.3 periods in 15 runs. Its packets are newcomers' handshakes.
 - **A flood in the client's own prefix** sends claims that nothing tells from the client's, so no order of service helps.
 - **Clients return in nine to twelve rounds** after the crowd has left. The share takes most of those to rise.

@@ -74,6 +74,8 @@ type figures struct {
 	latency time.Duration   // until 99.9% of the replies that came had come
 	slowest time.Duration   // until the last outcome of any kind that came
 	replies []time.Duration // until each of the replies, sorted
+	// slowestAccepted is slowest for the clients that saw Accepted. Any other cannot know that it is owed a reply.
+	slowestAccepted time.Duration
 }
 
 func (f figures) share() float64 { return float64(f.in) / float64(max(f.due, 1)) }
@@ -85,7 +87,7 @@ func (f figures) late(limit time.Duration) bool {
 
 // keepsClientsWaiting reports whether a round aborted, or missed the limits on time for an overload.
 func (f figures) keepsClientsWaiting() bool {
-	return f.late(2*period) || f.untold > 0 || f.slowest > 4*period
+	return !f.committed || f.slowestAccepted > 2*period || f.untold > 0 || f.slowest > 4*period
 }
 
 // laterThan counts the accepted clients that had no reply within a limit.
@@ -234,6 +236,9 @@ func (w *world) judge(round int, f *figures) {
 		}
 
 		f.slowest = max(f.slowest, u.told.Sub(deadline))
+		if u.accepted {
+			f.slowestAccepted = max(f.slowestAccepted, u.told.Sub(deadline))
+		}
 		if u.accepted && u.outcome.Status == wire.NotIncluded {
 			w.violate("round %d: a client was accepted, and left out", round)
 		}

@@ -38,7 +38,7 @@ func TestOutcomesComeInTimeInATenfoldSurge(t *testing.T) {
 
 			for _, f := range c.run(t)[1:] {
 				if f.keepsClientsWaiting() {
-					t.Errorf("%v; want every reply within two periods, and every outcome within four", f)
+					t.Errorf("%v; want accepted onions' replies within two periods, not %v, and every outcome within four", f, f.slowestAccepted)
 				}
 			}
 		})

@@ -3,6 +3,7 @@ package udp
 import (
 	"net"
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 
@@ -20,9 +21,9 @@ func TestAStormOfOtherDatagramsDisplacesNoneOfAKind(t *testing.T) {
 		claims:         {make([]byte, wire.ShortDatagram)},
 		yieldingClaims: {wire.PadYielding(make([]byte, wire.ShortSize))},
 	}
-	for _, addresses := range [][2]string{{"127.0.0.1:0", "127.0.0.1"}, {":0", "127.0.0.1"}, {"[::1]:0", "::1"}} {
+	for _, addresses := range [][2]string{{"127.0.0.1", "127.0.0.1"}, {"", "127.0.0.1"}, {"::1", "::1"}} {
 		for calm := range kinds {
-			requests, hellos, local, err := ListenApart(t.Context(), addresses[0], 2)
+			requests, hellos, local, err := ListenApart(t.Context(), net.JoinHostPort(addresses[0], unusedPort()), 2)
 			if err != nil && addresses[1] == "::1" {
 				continue // this machine has no IPv6
 			} else if err != nil {
@@ -60,6 +61,13 @@ func TestAStormOfOtherDatagramsDisplacesNoneOfAKind(t *testing.T) {
 			}
 		}
 	}
+}
+
+// unusedPort is needed because port zero can give a socket the port of any other that allows sharing.
+func unusedPort() string {
+	alone := nt.Must(net.ListenUDP("udp", nil))
+	defer alone.Close()
+	return strconv.Itoa(alone.LocalAddr().(*net.UDPAddr).Port)
 }
 
 // waiting reads a batch, and counts the datagrams that are one of the samples.
