@@ -466,7 +466,7 @@ func TestTwoGuestsDoNotBlockTheRendezvous(t *testing.T) {
 }
 
 // The client derives a body's key from the secret and the side. A body has no room for a nonce, so only a wide one may repeat its key.
-func TestBugTwoRunningCopiesUseNoKeyTwice(t *testing.T) {
+func TestTwoRunningCopiesUseNoOneTimeKeyTwice(t *testing.T) {
 	w := newForkedWorld(t)
 	for side, machines := range w.machines {
 		original := machines[0]
