@@ -74,13 +74,17 @@ func withBench(t *testing.T, test func(*bench)) {
 	})
 }
 
-// datagram returns a request of a new client.
+// datagram returns a request of a new client, for a random onion.
 func (b *bench) datagram(r wire.Request) (Datagram, wire.Exchange) {
-	var c [1]ticket.Credential
-	b.issuer.Issue(c[:], []ticket.State{{Serial: ticket.Serial(mathrand.Uint64()), Prefix: ticket.Prefix(mathrand.Uint32()), Handshake: 1}})
 	r.Onion = new(onion.Onion)
 	rand.Read(r.Onion[:])
 	rand.Read(r.ID[:])
+	return b.datagramOf(r)
+}
+
+func (b *bench) datagramOf(r wire.Request) (Datagram, wire.Exchange) {
+	var c [1]ticket.Credential
+	b.issuer.Issue(c[:], []ticket.State{{Serial: ticket.Serial(mathrand.Uint64()), Prefix: ticket.Prefix(mathrand.Uint32()), Handshake: 1}})
 
 	sealer := wire.Sealer{Random: rand.Reader}
 	x := wire.Exchange{Key: c[0].Key, Nonce: sealer.NewNonce()}

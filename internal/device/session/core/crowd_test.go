@@ -278,6 +278,7 @@ type member struct {
 	tlsOnly bool
 	phase   time.Duration // when in a round it uploads
 	address int
+	onion   onion.Onion
 
 	wake    time.Time
 	conns   [core.Links]*conn
@@ -304,6 +305,7 @@ func (w *crowd) add(count int, cfg core.Config, joined bool, span time.Duration)
 	for range count {
 		m := &member{w: w, index: len(w.members), tlsOnly: cfg.TLSOnly, keys: map[uint64]bool{}, results: map[uint64]wire.Status{}}
 		m.phase = w.net.Period/2 + w.within(w.net.Period*35/100)
+		binary.BigEndian.PutUint64(m.onion[:], uint64(m.index))
 		if count <= 500 {
 			m.log = []logged{}
 		}
@@ -368,7 +370,7 @@ func (m *member) plan(round uint64) {
 	w.at(compose, func() {
 		m.step(func() { m.Hold(w.now) })
 		if m.keys[round] && m.TakesPart(round) {
-			w.at(upload, func() { m.step(func() { m.Deliver(w.now, round, m.Shard(2), &anOnion, replyKey{}) }) })
+			w.at(upload, func() { m.step(func() { m.Deliver(w.now, round, m.Shard(2), &m.onion, replyKey{}) }) })
 		}
 		delete(m.keys, round)
 	})

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/harborline/deaddrop/internal/device/session/core"
-	"github.com/harborline/deaddrop/internal/protocol/ticket"
+	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
 
 // ofFullGateways has the longest window for claims. Its S and E are exact in an Answer.
@@ -45,7 +45,7 @@ func TestNoClientClaimsBeforeItsOutcomeIsDue(t *testing.T) {
 	w.play(2, 2)
 
 	for _, m := range w.members {
-		due := w.expected - w.spread/2 + w.spread/2*time.Duration(ticket.Serial(m.index).Place(2))/ticket.Places
+		due := w.expected - w.spread/2 + w.spread/2*time.Duration(wire.Place(m.onion.ID(0)))/wire.Places
 		claims := m.did(core.Send, core.Claim)
 		if len(claims) < 2 || !claims[0].Hedged || claims[1].at.Before(w.net.Deadline(2).Add(due)) {
 			t.Fatalf("its outcome was due after %v, and it claimed %+v", due, claims)
