@@ -82,7 +82,7 @@ func (l *lessors) publish(change func(*netconf.Position)) {
 
 // Promise: an operator can withdraw its signing key alone. The other two sign no edition, and the
 // client is given every lease that was ever made, or only those from before the withdrawal, or none.
-func TestBugAnOperatorCanWithdrawItsSigningKeyAlone(t *testing.T) {
+func TestAnOperatorCanWithdrawItsSigningKeyAlone(t *testing.T) {
 	for withdraws := range 3 {
 		bubble.Test(t, func(t *testing.T) {
 			l := newLessors()

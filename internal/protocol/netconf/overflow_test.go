@@ -19,7 +19,7 @@ func junk(by *netconf.Issuer, count int) (list []netconf.Revocation) {
 	return list
 }
 
-func TestBugAnIssuersThiefDisplacesNoRevocation(t *testing.T) {
+func TestAnIssuersThiefDisplacesNoRevocation(t *testing.T) {
 	n, f := nt.Found()
 	stolen := issuer(f, 1)
 	revoked := enrol(stolen, "worker0.p1")
