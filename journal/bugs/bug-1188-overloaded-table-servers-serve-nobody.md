@@ -10,6 +10,6 @@
 
 **Fix.** A connection that has waited for a quarter of that time is closed and counted. The others have three quarters left. The limit is on each connection's own wait, so a flood from one address still delays only itself.
 
-**Test.** `connlimit.TestALastingOverloadLeavesTheServedTimeToFinish`. Without the limit, 95 of its 1,000 clients are served in time, where 800 fit.
+**Test.** `connlimit.TestALastingOverloadLeavesTheServedTimeToFinish`. Without the limit, 95 of its 1,000 clients are served in time, where 800 fit. In one run of the tester's script, 53% of the last 20 seconds' reads succeeded, and the alert was pending. `status` still says *well*.
 
 **Cost.** A burst that would have been served within 15 to 60 s is now refused in part, and those readers try again later.
