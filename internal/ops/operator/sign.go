@@ -96,7 +96,7 @@ func (o *Operator) checkOwnPart(d netconf.Configuration, now time.Time) error {
 	if !bytes.Equal(drafted.CA, own.CA) {
 		return fmt.Errorf("position %d has another's root in it: %w", o.Position, errNotOurs)
 	}
-	if o.leavesShardsAsTheyAre(drafted) {
+	if slices.Equal(own.Workers, drafted.Workers) && o.leavesShardsAsTheyAre(drafted) {
 		own.Shards = drafted.Shards
 	}
 	if wrong := differences(partFacts(o.Position, own), partFacts(o.Position, drafted)); len(wrong) > 0 {
