@@ -62,7 +62,8 @@ var layers = map[string][]string{
 	"server": {
 		"config rpc/multiplex health boardstore entry/intake gateway/tcp gateway/overload websocket",
 		"rpc health/metrics gateway/streams gateway/files",
-		"api ledger",
+		"api",
+		"ledger",
 		"replicaclient permits",
 		"clock config/configsync",
 		"replica worker table gateway/relay",
