@@ -37,6 +37,7 @@ The first rows are one run each, and each adds to the one before. The times are 
 | whole queues for claims, none discarded, and fewer early claims | 9.0 | 30 | 1.5, 0, 0.9, 10, 15, 12 |
 | claims first, and more of them in the fourth period; four runs | 8.4 to 10.2 | 22.6 to 23.7 | 1.7, 0, 0.5, 6.0, 14, 20 in one |
 | stale requests dropped; three runs | 8.5 to 9.8 | 23.2 to 23.8 | 0.8, 0.2, 3.2, 0.7, 6.7, 9.7 in the worst, and 1.4, 3.2, 6.9, 4.3, 13, 21 in the best |
+| a starved gateway's pause by its cores; final | 8.7 | 22.7 | 1.4, 0, 0, 6.0, 5.9, 7.8 |
 
 So both goals are met, the second with little to spare: its last claims leave just before the fourth period ends. **The cost is in the surge's second to fourth rounds,** which take hardly anybody while the gateways tell those whom the first left out.
 
@@ -57,7 +58,7 @@ We considered sealing claims with the ticket that *accepted* brings. That would 
 ## What still stands in the way
 
 - **A sudden tenth of the need** leaves nine uploaders in ten out at once. In the simulator the replies then come within two periods, but the last denial takes 5.4, against 6.4 before. Reading one claim and answering it take 13 µs there, so the denials alone need over two periods of the whole gateway. Its clients claim in the first quarter of each period, so its queue also overflows.
-- **With 27 ms in a period,** as in the test bed's deep overload, nothing has changed: no board is read, and outcomes take up to 45 periods. [Bug 33](bugs/bug-33-overload.md#what-is-still-open) has the arithmetic.
+- **With 27 ms in a period,** as in the test bed's deep overload, no board is read. In one run the last outcome took 28 periods and none was missing, where it had taken 45 with 182 missing. [Bug 33](bugs/bug-33-overload.md#what-is-still-open) has the arithmetic.
 - **A client whose onion got in, but which never saw *accepted*,** acts as one that was left out, so its reply has only the limit of four periods. In one of about sixty simulated runs a reply took 63 s. We infer that it was such a client's, and the test now judges the two apart.
 - **A jam in front of the machine** drops all kinds alike, so [bug 793](bugs/bug-793-replies-wait-for-a-jammed-tunnel.md) is as it was: 5.8 to 6.3 periods in 15 runs. Its packets are newcomers' handshakes.
 - **A flood in the client's own prefix** sends claims that nothing tells from the client's, so no order of service helps.
