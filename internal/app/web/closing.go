@@ -19,15 +19,14 @@ const closingSize = 12 + 60_000 + 16
 
 // A lastDraft is a draft as it was when its tab closed.
 type lastDraft struct {
-	Text    string `json:"text"`
-	Sending string `json:"sending"` // the text of a send that had no answer yet
-
 	// These three are as in a Request.
-	Send     uint32 `json:"send"`
-	Tab      uint32 `json:"tab"`
-	Replaces uint64 `json:"replaces"`
-	// Saved says that the tab showed the revision Replaces unchanged. Text is then left out.
-	Saved bool `json:"saved"`
+	Text string `json:"text"`
+	Tab  uint32 `json:"tab"`
+	Edit uint64 `json:"edit"`
+
+	// These are the Text and the Edit of a send that had no answer yet.
+	Sending string `json:"sending"`
+	Send    uint64 `json:"send"`
 }
 
 // closing also locks the page if the tab was locking it, since that tab's own lock waited for its drafts.
@@ -49,7 +48,7 @@ func (a *api) saveClosing(w http.ResponseWriter, r *http.Request) {
 	for id, draft := range last {
 		key := draftKey{who.journalist, id}
 		if _, err := a.m.As(who.journalist).Contact(key.conversation()); err == nil || (key.isTip() && who.token == "") {
-			a.drafts.putLast(key, draft)
+			a.drafts.saveLast(key, draft)
 		}
 	}
 	reply(w, http.StatusOK, struct{}{})

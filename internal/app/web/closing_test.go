@@ -69,16 +69,21 @@ func TestClosingATabKeepsItsDraftAndShowsTheTunnelNoText(t *testing.T) {
 func TestAClosingTabsRequestsMayComeInAnyOrder(t *testing.T) {
 	key := draftKey{contact: "maya"}
 	steps := map[rune]func(*drafts){
-		'k': func(d *drafts) { d.put(key, Request{Text: "Se", Tab: 7}) },
-		's': func(d *drafts) { d.markSent(key, Request{Text: "Sent.", Tab: 7, Send: 9}) },
-		'c': func(d *drafts) { d.putLast(key, lastDraft{Text: "Sent. More", Tab: 7, Send: 9, Sending: "Sent."}) },
+		'k': func(d *drafts) { d.save(key, Request{Text: "Se", Tab: 7, Edit: 8}) },
+		's': func(d *drafts) { d.markSent(key, Request{Text: "Sent.", Tab: 7, Edit: 9}) },
+		'c': func(d *drafts) {
+			d.saveLast(key, lastDraft{Text: "Sent. More", Tab: 7, Edit: 10, Send: 9, Sending: "Sent."})
+		},
 	}
-	for order, want := range map[string]string{"kc": "Sent. More", "ck": "Sent. More", "ksc": " More", "kcs": " More"} {
+	for order, want := range map[string]string{
+		"kc": "Sent. More", "ck": "Sent. More", "sk": "",
+		"ksc": " More", "kcs": " More", "skc": " More", "sck": " More", "cks": " More", "csk": " More",
+	} {
 		var d drafts
 		for _, step := range order {
 			steps[step](&d)
 		}
-		if got := d.of("", 0)["maya"].Text; got != want {
+		if got := d.of("", 0)["maya"]; got != want {
 			t.Errorf("after %s, the draft is %q", order, got)
 		}
 	}

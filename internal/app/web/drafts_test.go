@@ -77,41 +77,11 @@ func TestASecondTabDoesNotDestroyADraft(t *testing.T) {
 	second.press("Maya")
 	second.requireValue(composer, "x")
 
-	second.focus(composer, "")
-	second.do(chromedp.KeyEvent(kb.Backspace))
+	second.erase()
 	second.saved()
 	first.reload()
 	first.press("Maya")
 	first.requireValue(composer, "A long account")
-}
-
-func TestAClosedTabsDraftIsTheNextToBeLoaded(t *testing.T) {
-	var d drafts
-	key := draftKey{contact: "maya"}
-	mine := d.put(key, Request{Text: "Mine", Tab: 1}).Revision
-	d.put(key, Request{Text: "Another", Tab: 2})
-	d.putLast(key, lastDraft{Saved: true, Replaces: mine})
-	if got := d.of("", 3)["maya"]; got.Text != "Mine" || got.Revision != mine {
-		t.Errorf("after a reload, the draft is %+v", got)
-	}
-
-	d.put(key, Request{Tab: 3, Replaces: mine})
-	if got := d.of("", 4)["maya"].Text; got != "Another" {
-		t.Errorf("after that one was deleted, the draft is %q", got)
-	}
-}
-
-func TestADraftThatAnotherTabFinishedAndSentDoesNotComeBack(t *testing.T) {
-	first, s := withMaya(t)
-	first.fill(composer, "I have the logs")
-	first.saved()
-
-	second := first.another(s)
-	second.say("I have the logs.")
-	first.until("!document.querySelector(%q).value", composer)
-	second.reload()
-	second.press("Maya")
-	second.requireValue(composer, "")
 }
 
 func TestADraftStaysIfAnotherTabSentSomethingElseInItsPlace(t *testing.T) {
@@ -185,6 +155,13 @@ func (b tab) typeOn(text string) {
 	b.do(chromedp.KeyEvent(text))
 }
 
+// erase empties the composer.
+func (b tab) erase() {
+	b.t.Helper()
+	b.focus(composer, "")
+	b.do(chromedp.KeyEvent(kb.Backspace))
+}
+
 // requireNoDraftIsLeft waits until each tab has dropped its text, and then asks the server.
 func requireNoDraftIsLeft(t *testing.T, s *Server, tabs ...tab) {
 	t.Helper()
@@ -196,32 +173,126 @@ func requireNoDraftIsLeft(t *testing.T, s *Server, tabs ...tab) {
 	}
 }
 
-func TestTheFirstWordsOfASentDraftDoNotComeBack(t *testing.T) {
+func TestASentDraftThatWasCutAndPastedDoesNotComeBack(t *testing.T) {
 	first, s := withMaya(t)
-	first.fill(composer, "I have")
+	first.fill(composer, "I have the logs")
 	first.saved()
 	second := first.another(s)
-	second.requireValue(composer, "I have")
+	second.requireValue(composer, "")
 
-	first.typeOn(" the logs")
+	first.erase()
 	first.saved()
+	first.say("I have the logs")
+	second.sees(".mine .text", "I have the logs")
+	requireNoDraftIsLeft(t, s, first, second)
+	second.close()
 	first.reload()
 	first.press("Maya")
-	first.sees("#name", "Maya")
-	first.typeOn(" of May")
-	first.eval(`document.querySelector("#composer").requestSubmit(); ""`)
-	second.sees(".mine .text", "I have the logs of May")
+	first.requireValue(composer, "")
+}
+
+func TestATipThatOnlyKnockMovedDoesNotComeBack(t *testing.T) {
+	first, s := alone(t)
+	card := first.beginTip(s, "The ferries")
+	second := newTab(t, first.ctx, s.URL())
+	second.sees("#home", "Start a conversation")
+
+	first.returnToDesk(card)
+	first.work("#knock-only", "")
+	first.until("document.querySelector(%q).value === 'The ferries'", composer)
+	first.saved()
+	first.say("The ferries")
+	second.sees("#contacts", "Desk")
+	requireNoDraftIsLeft(t, s, first, second)
+	if second.holds("!document.querySelector('#begun-tip').hidden") {
+		t.Error("the second tab still offers the tip")
+	}
+}
+
+func TestAReloadWhileLockedShowsTheTabsOwnDraft(t *testing.T) {
+	first, s := withMaya(t)
+	second := first.another(s)
+	first.fill(composer, "A long account")
+	first.saved()
+	second.fill(composer, "ok")
+	second.saved()
+
+	second.work("[data-lock]", "")
+	first.sees("#locked h1", "Locked")
+	first.reload()
+	first.fill("#unlock input", passphrase)
+	first.press("Unlock")
+	first.press("Maya")
+	first.requireValue(composer, "A long account")
+	second.press("Maya")
+	second.requireValue(composer, "ok")
+}
+
+// A browser gives a duplicated tab the name of its original.
+func TestADuplicatedTabHasDraftsOfItsOwn(t *testing.T) {
+	first, s := withMaya(t)
+	first.fill(composer, "A long account")
+	first.saved()
+
+	second := first.another(s)
+	second.eval(fmt.Sprintf("window.name = %q", first.eval("window.name")))
+	second.reload()
+	second.press("Maya")
+	second.requireValue(composer, "")
+	second.say("ok")
+	first.reload()
+	first.press("Maya")
+	first.requireValue(composer, "A long account")
+}
+
+// Another browser cannot see that a tab with a stalled connection is open, so it takes the draft over.
+func TestADraftThatMovesToAnotherBrowserLeavesItsTab(t *testing.T) {
+	first, s := withMaya(t)
+	first.fill(composer, "I have the logs")
+	first.saved()
+
+	release := first.delay("state")
+	owner := caller{t, s.URL()}
+	owner.post("invite", Request{Name: "Jonas"}, nil)
+	first.until("delayed") // so it has no request under way
+	second := newTab(t, browser(t), s.URL())
+	second.press("Maya")
+	second.requireValue(composer, "I have the logs")
+
+	release()
+	first.until("!document.querySelector(%q).value", composer)
+	second.say("I have the logs of May")
 	requireNoDraftIsLeft(t, s, first, second)
 }
 
-func TestADraftThatAnotherTabCorrectedAndSentDoesNotComeBack(t *testing.T) {
-	first, s := withMaya(t)
-	first.fill(composer, "See you on Mondy")
-	first.saved()
+func TestADraftThatIsTooLongToKeepSaysSoAndOutlastsALock(t *testing.T) {
+	b, s := withMaya(t)
+	b.eval(fmt.Sprintf(`Object.assign(document.querySelector(%q), {value: "word ".repeat(%d)}).dispatchEvent(new Event("input")); ""`, composer, maxDraft/5+1))
+	b.sees("#cost", "a reload would lose it")
 
-	second := first.another(s)
-	second.say("See you on Monday")
-	requireNoDraftIsLeft(t, s, first, second)
+	b.work("[data-lock]", "")
+	b.sees("#locked h1", "Locked")
+	caller{t, s.URL()}.post("unlock", Request{Passphrase: passphrase}, nil)
+	b.press("Maya")
+	b.sees("#cost", "a reload would lose it")
+	if !b.holds(fmt.Sprintf(`document.querySelector(%q).value.length > %d && !dispatchEvent(new Event("beforeunload", {cancelable: true}))`, composer, maxDraft)) {
+		t.Error("the text is gone, or the browser would leave without asking")
+	}
+
+	b.fill(composer, "Short")
+	b.saved()
+	b.until("!document.querySelector('#cost').textContent.includes('lose')")
+}
+
+func TestTheComposersErrorGoesWithItsText(t *testing.T) {
+	b, _ := withMaya(t)
+	b.fill(composer, passphrase)
+	b.eval(`document.querySelector("#composer").requestSubmit(); ""`)
+	b.sees("#composer .error", "your passphrase")
+	b.fill(composer, "Something else")
+	if said := b.eval(`document.querySelector("#composer .error").textContent`); said != "" {
+		t.Errorf("the composer still says %q", said)
+	}
 }
 
 func TestClearingARescuedDraftDeletesIt(t *testing.T) {

@@ -427,28 +427,7 @@ func TestASentMessageDoesNotComeBackAsADraft(t *testing.T) {
 	}
 }
 
-// Two tabs show one draft, and the first sends it. It must leave the second tab's composer too.
-func TestASentDraftLeavesASecondTab(t *testing.T) {
-	chromium := browser(t)
-	const text = "I have the logs"
-	_, network := newNetwork(t, "")
-	server := serve(t, Config{Network: network, Passphrase: []byte(passphrase)})
-	first := newTab(t, chromium, server.URL())
-	first.invite("Maya Okafor")
-	first.fill("#composer textarea", text)
-	first.awaitDraft(text)
-
-	second := newTab(t, chromium, server.URL())
-	second.press("Maya")
-	second.until("document.querySelector('#composer textarea').value === %q", text)
-	edgeEnter(first)
-	second.sees(".mine .text", text)
-	if !edgeWithin(3*time.Second, func() bool { return second.holds("!document.querySelector('#composer textarea').value") }) {
-		t.Error("the second tab still has the sent message in its composer, ready to be sent twice")
-	}
-}
-
-// A send in one tab must take its own text from the other, and nothing else that the user has typed there.
+// A send in one tab must take nothing that the user has typed in another.
 func TestASendKeepsWhatWasTypedInAnotherTab(t *testing.T) {
 	chromium := browser(t)
 	_, network := newNetwork(t, "")
@@ -462,23 +441,14 @@ func TestASendKeepsWhatWasTypedInAnotherTab(t *testing.T) {
 	}
 	first := newTab(t, chromium, server.URL())
 	first.invite("Maya Okafor")
-	first.fill(composer, "I have the logs")
-	awaitSaved("I have the logs")
-
-	// The tab in which the text was typed is not the one that sends it.
-	second := newTab(t, chromium, server.URL())
-	second.press("Maya")
-	second.until("document.querySelector(%q).value === 'I have the logs'", composer)
-	edgeEnter(second)
-	first.until("!document.querySelector(%q).value", composer)
-	second.until("!document.querySelector(%q).value && !document.querySelector('#composer').ariaBusy", composer)
+	second := first.another(server)
 
 	first.fill(composer, "Meet me at noon")
 	awaitSaved("Meet me at noon")
 	second.fill(composer, "Meet me at noon, and bring the key")
 	awaitSaved("bring the key")
 	edgeEnter(first)
-	second.until("document.querySelectorAll('.mine .text').length === 2")
+	second.sees(".mine .text", "Meet me at noon")
 	time.Sleep(time.Second)
 	if !second.holds("document.querySelector('#composer textarea').value === 'Meet me at noon, and bring the key'") {
 		t.Error("a send in the first tab took what was typed in the second")
@@ -527,9 +497,8 @@ func TestASendKeepsADraftThatHasBranchedOff(t *testing.T) {
 		writer.awaitDraft(text)
 	}
 	write("Hi")
-	sender := newTab(t, chromium, server.URL())
-	sender.press("Maya")
-	sender.until("document.querySelector(%q).value === 'Hi'", composer)
+	sender := writer.another(server)
+	sender.fill(composer, "Hi")
 
 	write(text)
 	writer.do(chromedp.Reload())

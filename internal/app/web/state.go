@@ -50,13 +50,14 @@ type State struct {
 	Found map[messenger.ID]string `json:"found"`
 	// Matches has the numbers of all such messages of the contact that was asked for.
 	Matches []uint64 `json:"matches,omitempty"`
-	// Sent counts the drafts that this user has sent in each conversation, from any tab.
-	Sent map[messenger.ID]int `json:"sent,omitempty"`
+	// DraftChanges grows whenever this user's pages should read their drafts again.
+	DraftChanges int `json:"draftChanges,omitempty"`
 
 	Version string `json:"version"` // a digest of the rest
 }
 
 func (a *api) watch(w http.ResponseWriter, r *http.Request) {
+	defer a.drafts.watch(tabOf(r))()
 	if userOf(r).journalist != "" {
 		a.watchPaced(w, r)
 	} else {
@@ -70,14 +71,14 @@ func (a *api) watchChanges(w http.ResponseWriter, r *http.Request) {
 	limit := time.After(longestWatch)
 	for r.Context().Err() == nil {
 		changed := a.m.Changed()
-		sent := a.drafts.nextSent()
+		draftChanged := a.drafts.nextChange()
 		s := a.state(r)
 		if s.Version == r.FormValue("seen") {
 			select {
 			case <-changed:
 				time.Sleep(watchGap)
 				continue
-			case <-sent:
+			case <-draftChanged:
 				continue
 			case <-r.Context().Done():
 				continue
@@ -170,7 +171,8 @@ func (a *api) state(r *http.Request) State {
 		Journalists: m.Journalists(),
 		Period:      m.Network().Period(),
 		Messages:    append([]messenger.Message{}, m.Messages(open)...),
-		Sent:        a.drafts.sentBy(userOf(r).journalist),
+
+		DraftChanges: a.drafts.changesOf(userOf(r).journalist),
 	}
 	if listing, err := m.Listing(); err == nil {
 		s.Listing = &listing

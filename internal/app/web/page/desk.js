@@ -2,7 +2,7 @@
 
 import { $, $$, clone, put, reconcile } from "./dom.js";
 import { fromProgram, t } from "./language.js";
-import { concernsMe, get, keepDraft, mayDelete, model, noteDraft, onDraftDropped, post, sendDraft, tell } from "./model.js";
+import { concernsMe, get, keepDraft, mayDelete, model, noteDraft, onDraftReplaced, post, sendDraft, tell } from "./model.js";
 import * as words from "./words.js";
 
 const noteField = $("#notes textarea");
@@ -117,8 +117,8 @@ export const deskDialogs = {
 
 noteField.addEventListener("input", () => keepDraft(noteKey, noteField.value));
 
-onDraftDropped((id, text) => {
-  if (id === noteKey && noteField.value === text) noteField.value = "";
+onDraftReplaced((id, was, now) => {
+  if (id === noteKey && noteField.value === was) noteField.value = now;
 });
 
 // drawRequestChoices blanks the requests that the user may no longer read. Their rows stay, so that no other moves.
@@ -141,6 +141,7 @@ export const withheldNotice = ({ withheld: n }) => (n
   : "");
 
 export function drawNotes(c) {
+  put($("#note-refusal"), model.costs.get(noteDraft(c.id))?.refusal ?? "");
   put($("#notes-button .badge"), c.notes ?? 0);
   $("#notes-button .badge").hidden = !c.notes;
   const notes = (model.loaded === c.id && model.state.notes) || [];
