@@ -137,9 +137,15 @@ func (s *Server) preview(file string) (p preview, err error) {
 		}
 	}
 
+	// The parser's reason helps only with a file that was meant to be a configuration.
 	n, err := client.ParseNetwork(p.configuration)
-	if err != nil {
-		return preview{}, fmt.Errorf("this file is neither a newsroom's card nor a network's configuration: %w", err)
+	switch {
+	case strings.TrimSpace(file) == "":
+		return preview{}, errors.New("this file is empty; download it again")
+	case err != nil && !bytes.Contains(p.configuration, []byte("genesis")):
+		return preview{}, errors.New("this file is neither a newsroom's card nor a network's configuration; choose the card file that the newsroom publishes")
+	case err != nil:
+		return preview{}, fmt.Errorf("the network's configuration cannot be used: %w", err)
 	}
 	p.Network = n.Fingerprint()
 	if wanted := s.cfg.Options.Fingerprint; wanted != "" {

@@ -106,7 +106,7 @@ export function announce(text) {
 // sentence gives an error message a capital letter and a full stop.
 export const sentence = message => (message.charAt(0).toUpperCase() + message.slice(1)).replace(/([^.?!])$/, "$1.");
 
-export const complain = (form, message) => put($(".error", form), sentence(message));
+export const complain = (form, message) => put($(".error:not(.of-field)", form), sentence(message));
 
 // onSubmit runs action with a form's fields and the button that was pressed, once at a time, and
 // shows in the form what it throws. What the user typed stays.

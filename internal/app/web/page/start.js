@@ -1,6 +1,6 @@
 // The screens that come before the conversations: a first run, and unlocking.
 
-import { $, $$, complain, idleFromNow, onSubmit, put, readFile } from "./dom.js";
+import { $, $$, complain, idleFromNow, onSubmit, put, readFile, sentence } from "./dom.js";
 import { t } from "./language.js";
 import { get, model, post, send, unlock } from "./model.js";
 
@@ -43,13 +43,16 @@ function describeLock() {
 fileField.addEventListener("change", async () => {
   chosen = null;
   complain(create, "");
+  put($("#network-error"), "");
   drawWelcome();
   const [file] = fileField.files;
   try {
     const preview = file && (await send("preview", { network: await readFile(file) }));
     if (file === fileField.files[0]) chosen = preview;
   } catch (error) {
-    complain(create, error.message);
+    if (file !== fileField.files[0]) return;
+    put($("#network-error"), sentence(error.message));
+    $("#network-error").scrollIntoView({ block: "nearest" });
   }
   drawWelcome();
 });

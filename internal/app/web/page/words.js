@@ -137,7 +137,7 @@ export function pace(c, { status: { table }, contacts }) {
     return t("They need not be online. Your answer is ready for them after {least} to {most}. They get it when they next start deaddrop, or about every {every} if it keeps running.", { ...delays(table), every: span(seconds(table.readEvery)) });
   }
   const turns = contacts.filter(other => answered(other) && other.fingerprint).length;
-  const answers = t("An answer waits for you, from {least} to {most} after it is written. deaddrop looks for answers when it starts, and then every {every}.", { ...delays(table), every: span(turns * seconds(table.readEvery)) });
+  const answers = t("An answer takes {least} to {most} to be ready, and then waits for you. deaddrop looks for answers when it starts, and then every {every}.", { ...delays(table), every: span(turns * seconds(table.readEvery)) });
   return `${answers} ${unparking(c)}`.trim();
 }
 
@@ -227,7 +227,7 @@ export function stage(c, { status, listing }) {
     return [t("Your tip is being posted"), t("One piece goes out in each round, and looks like any other packet. The newsroom can read it once it is whole.")];
   }
   if (c.tip?.state === "held") return [t("Your tip is held"), t("It comes from a backup. No more of it goes out until you confirm it.")];
-  if (c.tip?.state === "posted") {
+  if (c.tip?.state === "posted" && c.state !== "active") { // a desk that has answered without confirming it may lack it
     return [t("Your tip is posted"), t("The newsroom can collect it until {time}. If it has not answered by then, knock again. An answer may take days, and comes while you are online. Keep to the hours that you chose, because stopping just after a tip would single you out.", { time: `${date(c.tip.keptUntil)}, ${clock(c.tip.keptUntil)}` })];
   }
   switch (c.state) {
