@@ -109,6 +109,10 @@ func (m *Messenger) withdrawInvitations() (err error) {
 // if their access has ended, and ErrNoJournalist for any other token.
 func (m *Messenger) Authenticate(token string) (string, error) { return m.newsroom.Authenticate(token) }
 
+// TokenHashes returns the SHA-256 of each token that Authenticate knows, revoked ones too. Only the desk and
+// that token's journalist know one, so the desk can prove itself with it.
+func (m *Messenger) TokenHashes() [][]byte { return m.newsroom.Hashes() }
+
 // Assign makes a journalist responsible for a conversation, or nobody if the name is empty.
 // SetReaders decides who can read and answer it, and nobody else counts as responsible. A journalist is assigned
 // whatever they accept, invite or join.

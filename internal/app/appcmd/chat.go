@@ -127,14 +127,16 @@ Example:
 // surviveClosedOutput makes a write to a broken pipe fail. Go would end the process, if that is its standard output or error.
 func surviveClosedOutput() { signal.Ignore(syscall.SIGPIPE) }
 
+const pasteNotice = "Copy this address, and paste it into a browser on this machine. Do not click it: that shows\n" +
+	"its secret to the machine's other users. Give it to nobody. Ctrl-C quits; then close the tab."
+
 func (c *chatCommand) Run(ctx context.Context) error {
 	surviveClosedOutput()
 	server, err := c.start(ctx)
 	if err != nil {
 		return c.Print(cli.Answer{}, err)
 	}
-	cli.Notice("Copy this address, and paste it into a browser on this machine. Do not click it: that shows\n" +
-		"its secret to the machine's other users. Give it to nobody. Ctrl-C quits; then close the tab.")
+	cli.Notice(pasteNotice)
 	// A closed output is no reason to stop the lines.
 	c.Print(cli.Answer{Value: map[string]string{"url": server.URL()}, Text: server.URL()}, nil)
 	if err := server.Wait(); err != nil {

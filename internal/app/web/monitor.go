@@ -37,6 +37,15 @@ func (s *Server) Monitor(address string) (net.Addr, error) {
 	if err != nil {
 		return nil, err
 	}
+	return s.MonitorOn(listener)
+}
+
+// MonitorOn is Monitor for a port that is open already. It must be on loopback too.
+func (s *Server) MonitorOn(listener net.Listener) (net.Addr, error) {
+	if _, err := loopback(listener.Addr().String()); err != nil {
+		listener.Close()
+		return nil, err
+	}
 
 	server := &http.Server{
 		Handler:        connlimit.Paced(monitor(s.working), monitorInterval),

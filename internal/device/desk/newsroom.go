@@ -164,6 +164,14 @@ func (n *Newsroom) Authenticate(token string) (string, error) {
 	return "", ErrNoJournalist
 }
 
+// Hashes returns the hash of every grant's token.
+func (n *Newsroom) Hashes() (hashes [][]byte) {
+	for _, g := range n.all() {
+		hashes = append(hashes, slices.Clone(g.Hash))
+	}
+	return hashes
+}
+
 // Named returns a journalist's name as it was added, or nothing if nobody with that
 // name has access.
 func (n *Newsroom) Named(name string) string {

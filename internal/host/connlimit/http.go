@@ -35,8 +35,8 @@ type httpConn struct{ *Pending }
 
 // CloseWrite lets net/http finish an error response to a request that it has not read.
 func (c httpConn) CloseWrite() error {
-	if tcp, ok := c.Conn.(*net.TCPConn); ok {
-		return tcp.CloseWrite()
+	if half, ok := c.Conn.(interface{ CloseWrite() error }); ok {
+		return half.CloseWrite()
 	}
 	return nil
 }
