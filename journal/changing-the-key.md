@@ -59,3 +59,4 @@ A test plays systemd's part with a real desk, and `systemd-analyze verify` reads
 | Revoke everyone if the port is found taken | The other user can let go first. |
 
 The fix is a command for journalists that serves the page itself, with a new secret at each start as `chat` does, and reaches the desk through the tunnel by TLS with a pinned key. It needs new addresses, and a program on every journalist's computer.
+It has [since been built](bugs/bug-1213-the-desks-ports-can-be-taken.md), in a way that keeps the addresses.
