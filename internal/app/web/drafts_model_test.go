@@ -297,3 +297,13 @@ func TestATabThatWaitsForTheStateKeepsItsDraft(t *testing.T) {
 		t.Errorf("the closed tab has %q, and the new one %q", old, next)
 	}
 }
+
+func TestAReloadedPageCountsAboveItsTabsEdits(t *testing.T) {
+	var d drafts
+	key := draftKey{contact: "maya"}
+	must(t, d.save(key, Request{Text: "Before", Tab: 1, Edit: 9 * editsPerLoad}))
+	must(t, d.save(key, Request{Text: "After", Tab: 1, Edit: d.load("", 1, nil) + 1}))
+	if got := d.of("", 1)["maya"]; got != "After" {
+		t.Errorf("the draft is %q", got)
+	}
+}
