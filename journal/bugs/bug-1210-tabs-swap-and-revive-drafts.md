@@ -12,6 +12,6 @@
 
 **Tests.** In Chromium, `web.TestAReloadWhileLockedShowsTheTabsOwnDraft`, `TestASentDraftThatWasCutAndPastedDoesNotComeBack` and `TestATipThatOnlyKnockMovedDoesNotComeBack` follow the tester's steps. `TestDraftsFollowTheModelInSeveralTabs` checks every real tab against a model after each of 33 shuffled actions. `TestDraftsFollowTheModelWhateverComesLate` does so at the server with generated histories and late requests.
 
-Five tests demanded that a second tab shows the first one's draft, or used revisions, and are removed: `TestASentDraftLeavesASecondTab`, `TestADraftThatAnotherTabFinishedAndSentDoesNotComeBack`, `TestADraftThatAnotherTabCorrectedAndSentDoesNotComeBack`, `TestTheFirstWordsOfASentDraftDoNotComeBack` and `TestAClosedTabsDraftIsTheNextToBeLoaded`. `TestASendKeepsWhatWasTypedInAnotherTab` and `TestASendKeepsADraftThatHasBranchedOff` lose the step that demanded it.
+Five tests demanded that a second tab shows the first one's draft, or used revisions, and are removed: `TestASentDraftLeavesASecondTab`, `TestADraftThatAnotherTabFinishedAndSentDoesNotComeBack`, `TestADraftThatAnotherTabCorrectedAndSentDoesNotComeBack`, `TestTheFirstWordsOfASentDraftDoNotComeBack` and `TestAClosedTabsDraftIsTheNextToBeLoaded`. `TestASendKeepsWhatWasTypedInAnotherTab` and `TestASendKeepsADraftThatHasBranchedOff` lose the step that demanded it. `TestThePageOpensNoConversationByItself` now types its draft in the tab, where it had posted one from outside.
 
 **Cost.** A second tab does not show the draft of a tab that is still open. The page's own `GET api/drafts` returns plain texts again.

@@ -35,7 +35,8 @@ func TestThePageOpensNoConversationByItself(t *testing.T) {
 	b.press("Maya")
 	b.sees("#name", "Maya")
 	owner := caller{t, server.URL()}
-	owner.post("drafts/"+string(owner.state("").Contacts[0].ID), Request{Text: "A draft"}, nil)
+	b.fill(composer, "A draft")
+	b.awaitDraft("A draft")
 	owner.post("lock", Request{}, nil)
 	b.fill("#unlock input", passphrase[:3])
 	owner.post("unlock", Request{Passphrase: passphrase}, nil)
