@@ -77,11 +77,11 @@ func (s *Server) certificate(hello *tls.ClientHelloInfo) (*tls.Certificate, erro
 // A dualListener accepts connections that speak TLS if their first byte says so.
 type dualListener struct {
 	net.Listener
-	config *tls.Config
+	server *connlimit.Server
 }
 
 func (s *Server) alsoTLS(l net.Listener) net.Listener {
-	return dualListener{l, &tls.Config{MinVersion: tls.VersionTLS13, GetCertificate: s.certificate, SessionTicketsDisabled: true}}
+	return dualListener{l, connlimit.NewServer(&tls.Config{GetCertificate: s.certificate})}
 }
 
 func (l dualListener) Accept() (net.Conn, error) {
@@ -94,10 +94,14 @@ func (l dualListener) Accept() (net.Conn, error) {
 	return dualConn{raw, sync.OnceValue(func() net.Conn {
 		const handshakeRecord = 22
 		peeked := peekedConn{raw, bufio.NewReaderSize(raw, 16)}
-		if first, err := peeked.buffer.Peek(1); err == nil && first[0] == handshakeRecord {
-			return tls.Server(peeked, l.config)
+		if first, err := peeked.buffer.Peek(1); err != nil || first[0] != handshakeRecord {
+			return peeked
 		}
-		return peeked
+		secured, err := l.server.Handshake(peeked) // within the HTTP server's deadline for reading
+		if err != nil {
+			return raw // which is closed now
+		}
+		return secured
 	})}, nil
 }
 
@@ -125,25 +129,26 @@ func (c peekedConn) Read(p []byte) (int, error) { return c.buffer.Read(p) }
 
 // dial returns a connection whose other end has proved that it holds the pinned key.
 func (p pin) dial(ctx context.Context, _, address string) (net.Conn, error) {
-	dialer := tls.Dialer{NetDialer: &net.Dialer{Timeout: relayDialLimit}, Config: &tls.Config{
-		MinVersion:         tls.VersionTLS13,
-		ServerName:         p.serverName(),
-		InsecureSkipVerify: true, // there is no authority; VerifyConnection checks the key itself
-		VerifyConnection: func(state tls.ConnectionState) error {
-			if !p.key().Public().(ed25519.PublicKey).Equal(state.PeerCertificates[0].PublicKey) {
-				return errNotTheDesk
-			}
-			return nil
-		},
-	}}
-	conn, err := dialer.DialContext(ctx, "tcp", address)
-
-	var op *net.OpError
-	refused := errors.As(err, &op) && op.Op == "remote error"
-	if refused || errors.As(err, new(tls.RecordHeaderError)) {
-		return nil, errNotTheDesk
+	ctx, cancel := context.WithTimeout(ctx, relayDialLimit)
+	defer cancel()
+	raw, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	if err != nil {
+		return nil, err
 	}
-	return conn, err
+
+	key, _ := x509.MarshalPKIXPublicKey(p.key().Public()) // it takes any Ed25519 key
+	conn, err := connlimit.PinnedClient(ctx, raw, &tls.Config{ServerName: p.serverName()}, &x509.Certificate{RawSubjectPublicKeyInfo: key})
+
+	// A tunnel whose far end is down accepts a connection, and ends it without a word.
+	var op *net.OpError
+	broken := errors.As(err, &op) && op.Op != "remote error"
+	switch {
+	case err == nil:
+		return conn, nil
+	case broken, ctx.Err() != nil, errors.Is(err, io.EOF), errors.Is(err, io.ErrUnexpectedEOF):
+		return nil, err
+	}
+	return nil, errNotTheDesk
 }
 
 // Relay serves a desk's page to the journalist whose address is given, until ctx ends. It returns the page's

@@ -130,6 +130,8 @@ func TestARelayGivesTheTokenToNobodyButTheDesk(t *testing.T) {
 		impostor.Close()
 	}
 
+	port.leadTo("")
+	ana.expect(502, "GET", "setup", Request{})
 	port.leadTo(desk)
 	ana.expect(200, "GET", "setup", Request{})
 	port.mu.Lock()
