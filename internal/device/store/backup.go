@@ -16,12 +16,28 @@ import (
 //	magic | salt | the records as JSON, padded with spaces and sealed under the passphrase | checksum
 //
 // As in the key file, the checksum tells damage from a wrong passphrase. The padding makes the
-// sealed part a power of two, so a series of backups does not show how much was said each day.
+// sealed part a power of two, or else largestBackup, so a series of backups does not show how much was said each day.
 const (
 	backupName     = "deaddrop backup "
 	backupMagic    = backupName + "2"
 	smallestBackup = 256 << 10
+	largestBackup  = maxPages * pageSize / 2 * 3 // a full store, which base64 makes a third larger, with its records' names
+
+	// MaxBackup is the most bytes that a backup file of any store has.
+	MaxBackup = largestBackup + 1<<10
 )
+
+// paddedSize is the size of the sealed part for records of a given length.
+func paddedSize(length int) int {
+	size := smallestBackup
+	for size < length && size <= largestBackup/2 {
+		size *= 2
+	}
+	if size < length {
+		return max(length, largestBackup)
+	}
+	return size
+}
 
 // backupForms has the form of the passphrase for each magic string that can be opened.
 var backupForms = map[string]Form{backupName + "1": Exact, backupMagic: Normalised}
@@ -48,10 +64,7 @@ func SealBackup(secret Secret, records map[string][]byte) []byte {
 		keys[name], _ = json.Marshal(name) // a string always encodes
 		length += len(keys[name]) + len(`:"",`) + base64.StdEncoding.EncodedLen(len(data))
 	}
-	size := smallestBackup
-	for size < length {
-		size *= 2
-	}
+	size := paddedSize(length)
 	header := len(backupMagic) + saltSize
 	file := make([]byte, 0, header+size+chacha20poly1305.Overhead+sha256.Size)
 	file = append(append(file, backupMagic...), salt...)
