@@ -12,6 +12,6 @@
 
 **Tests.** In `extract`: `TestPrintUnderCorrectionTapeIsNotSent`, `TestTheBackOfASheetIsNotSent`, `TestFaintWritingIsTheSourcesChoice` and `TestAPaleMarkIsSentOrThePictureIsRefused`.
 
-**What is left.** Covered print is sent if it has over 40 levels of contrast, as a table's shaded row does, or is taller than three typical letters, as a stamp is. The last release erased both. A page with a photograph goes as a JPEG with all its faint print, as in the last release, and so can one whose marker is close to the threshold for ink.
+**What is left.** Bugs [1202](bug-1202-ordinary-scans-refused.md) and [1203](bug-1203-shadow-sends-faint-print.md) have since changed what is refused. Covered print is sent if it has over 40 levels of contrast, as a table's shaded row does, or is taller than three typical letters, as a stamp is. The last release erased both. A page with a photograph goes as a JPEG with all its faint print, as in the last release, and so can one whose marker is close to the threshold for ink.
 
 **Cost.** A page whose back shows clearly needs a choice of size, and so does one with a very pale stamp across its text. Small writing of under 20 levels is erased without a refusal. A picture of 60 million pixels took 7.1 s, where it took 5.7 s.

@@ -47,8 +47,9 @@ type scan struct {
 	edges     int // where ink meets paper, and the picture has a strong edge
 	weakEdges int // where it has none, as in a photograph
 
-	hasFaintLetters bool
-	lostFaintPrint  bool // print was removed that a person may have noticed
+	faintLetters   int  // those that were removed
+	paleLetters    int  // those that stay, but are not ink
+	lostFaintPrint bool // print was removed that a person may have noticed
 
 	markers    []marker
 	darkShades int // the most pixels that one of those has in broad shades

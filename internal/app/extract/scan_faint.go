@@ -23,19 +23,24 @@ type relief struct {
 	grounds []color.RGBA // the picture without those strokes
 	dark    []uint8      // how much red or green a pixel lacks against its ground
 	yellow  []uint8      // how much more blue it lacks
+	onPaper []bool       // whether the ground is the paper, in light or shadow, and not a marker or a highlight
 }
 
 func (s *scan) reliefOf(white []uint8, reach int) relief {
-	r := relief{s.withoutPrint(s.lit, reach), make([]uint8, len(white)), make([]uint8, len(white))}
+	r := relief{s.withoutPrint(s.lit, reach), make([]uint8, len(white)), make([]uint8, len(white)), nil}
+	evenlyLit := make([]color.RGBA, len(white))
 	for i, c := range s.lit {
 		lit := func(level uint8) uint8 { return uint8(min(255, int(level)*255/max(1, int(white[i])))) }
 		ground := r.grounds[i]
+		evenlyLit[i] = color.RGBA{lit(ground.R), lit(ground.G), lit(ground.B), c.A}
 		r.dark[i] = lit(max(ground.R-c.R, ground.G-c.G))
 		if lit(brightness(c)) < blackBelow {
 			r.dark[i] = 255
 		}
 		r.yellow[i] = max(lit(ground.B-c.B), r.dark[i]) - r.dark[i]
 	}
+	paper := medianOf(evenlyLit)
+	r.onPaper = each(evenlyLit, func(c color.RGBA) bool { return distance(c, paper) < strongEdge })
 	return r
 }
 
@@ -100,7 +105,7 @@ func (s *scan) removeTrackingDots(fine, broad relief, letter int) {
 			s.lit[i].B = max(c.B, ground.B-min(ground.B, max(ground.R-c.R, ground.G-c.G)))
 		}
 		broad.dark[i], broad.yellow[i] = 0, 0 // so that dots are not then taken for print
-		if doubtful[i] && fine.depth(i) >= noticeable {
+		if doubtful[i] && fine.onPaper[i] && fine.depth(i) >= noticeable {
 			s.lostFaintPrint = true
 		}
 	}
@@ -123,8 +128,10 @@ func (s *scan) findFaintMarks(fine, broad relief, letter int) faintMarks {
 	m := faintMarks{plain: make([]bool, len(depths)), large: make([]bool, len(depths)), grain: s.grainOf(depths)}
 	m.toInk = s.distanceTo(s.where(func(i int) bool { return fine.dark[i] >= blackBelow }), jpegBlock)
 	m.unusual = s.standOut(depths, m.toInk, jpegBlock, m.grain+visible)
-	marked := s.where(func(i int) bool { return m.toInk[i] > edgeReach && depths[i] > m.grain+visible/2 })
-	s.dropLines(marked, (largeMark+1)*letter)
+	stained := s.where(func(i int) bool { return depths[i] > m.grain+visible/2 })
+	// An underline must not join the letters on it. Upright lines stay in their marks, since a stamp's stems are such lines.
+	lines, upright := s.linesIn(stained, (largeMark+1)*letter)
+	marked := s.where(func(i int) bool { return stained[i] && m.toInk[i] > edgeReach && !lines[i] })
 
 	for mark := range s.regions(marked) {
 		peak := broad.peakOf(mark)
@@ -136,8 +143,12 @@ func (s *scan) findFaintMarks(fine, broad relief, letter int) faintMarks {
 		switch {
 		case peak >= strongEdge:
 			include(m.plain, mark)
+			if !isLarge && s.isLetterShaped(core, letter) {
+				s.paleLetters++
+			}
 		case isLarge:
 			include(m.large, mark)
+		case count(core, upright) > len(core)/4: // a crossing on squared paper
 		case count(mark, m.unusual) >= speck && fine.peakOf(core) > visible && s.isLetterShaped(core, letter):
 			m.letters = append(m.letters, core)
 		}
@@ -148,25 +159,23 @@ func (s *scan) findFaintMarks(fine, broad relief, letter int) faintMarks {
 }
 
 // removeFaintPrint takes away the faint letters, and the faint detail around them. Faint pencil has the same
-// pixels as print under tape, so it records whether a person may have noticed them. Then the source decides.
+// pixels as print under tape, so it records whether a person may have noticed them. Those under a marker are meant to be hidden.
 func (s *scan) removeFaintPrint(fine relief, m faintMarks, letter int) {
-	paper := medianOf(s.lit)
 	letters := make([]bool, len(s.lit))
 	limit := noticeable + m.grain/2
 	for _, mark := range m.letters {
 		include(letters, mark)
-		isCovered := distance(fine.grounds[mark[0]], paper) >= strongEdge // by a marker, so it is meant to be hidden
-		if !isCovered && fine.peakOf(mark) >= limit && count(mark, m.unusual) >= 2*letter {
+		if fine.onPaper[mark[0]] && fine.peakOf(mark) >= limit && count(mark, m.unusual) >= 2*letter {
 			s.lostFaintPrint = true
 		}
 	}
-	s.hasFaintLetters = len(m.letters) > 0
+	s.faintLetters = len(m.letters)
 	if s.lostFaintPrint {
 		limit = strongEdge
 	}
 
 	for i, near := range s.around(letters, 2*letter) {
-		isSuspect := near || (len(m.letters) > manyLetters && !m.large[i])
+		isSuspect := near || (s.showsItsBack() && !m.large[i])
 		if letters[i] || (isSuspect && m.toInk[i] > 1 && !m.plain[i] && fine.depth(i) < limit) {
 			s.lit[i] = fine.grounds[i]
 		}
@@ -184,21 +193,38 @@ func (s *scan) removeFaintPrint(fine relief, m faintMarks, letter int) {
 	}
 }
 
+func (s *scan) showsItsBack() bool { return s.faintLetters > manyLetters }
+
+// isHalfErased reports whether so many letters are a little darker than the erased ones that a page would keep their words.
+func (s *scan) isHalfErased() bool { return s.lostFaintPrint && s.paleLetters > manyLetters }
+
 // isLetterShaped tells a letter from a speck, and from a piece of a line.
 func (g grid) isLetterShaped(mark []int, letter int) bool {
 	return g.breadthOf(mark) > float64(letter)*2/3
 }
 
-// dropLines takes each long horizontal run out of a set, so that an underline does not join the letters on it.
-func (g grid) dropLines(set []bool, length int) {
-	for row := range slices.Chunk(set, g.width) {
-		start := 0
-		for x, in := range row {
-			if !in {
-				start = x + 1
-			} else if x-start >= length {
-				clear(row[start : x+1])
+// linesIn finds a set's runs of more than a length, across and down.
+func (g grid) linesIn(set []bool, length int) (across, down []bool) {
+	follow := func(lines []bool, first, stride, pixels int) {
+		run := 0
+		for n := range pixels + 1 {
+			if n < pixels && set[first+n*stride] {
+				run++
+				continue
 			}
+			for back := 1; run > length && back <= run; back++ {
+				lines[first+(n-back)*stride] = true
+			}
+			run = 0
 		}
 	}
+
+	across, down = make([]bool, len(set)), make([]bool, len(set))
+	for y := range g.height {
+		follow(across, y*g.width, 1, g.width)
+	}
+	for x := range g.width {
+		follow(down, x, g.width, g.height)
+	}
+	return across, down
 }

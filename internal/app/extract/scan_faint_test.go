@@ -157,14 +157,77 @@ func TestFaintWritingIsTheSourcesChoice(t *testing.T) {
 
 func TestTheBackOfASheetIsNotSent(t *testing.T) {
 	p := newDrawnPage(150, 420, 190, 11, paperWhite)
-	back := newDrawnPage(150, 420, 290, 11, paperWhite)
-	for y := range p.Rect.Dy() {
-		for x := range p.Rect.Dx() {
-			shade := invert(back.RGBAAt(p.Rect.Dx()-1-x, y+15).R) / 15
-			p.SetRGBA(x, y, darker(p.RGBAAt(x, y), int(min(shade, p.RGBAAt(x, y).R))))
-		}
-	}
+	p.showThrough(func(int) int { return 17 })
 	if f := p.sent(t, Options{}); f.Scale != PageScale || levelsOf(t, f, p.Rect) != 2 || levelsOf(t, f, p.area(0, 100, 420, 90)) != 1 {
 		t.Errorf("it is sent as %q, with more than the front's black print", f.Scale)
 	}
+}
+
+// showThrough darkens a page by the mirrored print of another, each letter by some number of levels.
+func (p *drawnPage) showThrough(levels func(x int) int) {
+	back := newDrawnPage(p.dpi, p.width, p.height+100, p.size, paperWhite)
+	for y := range p.Rect.Dy() {
+		for x := range p.Rect.Dx() {
+			shade := int(invert(back.RGBAAt(p.Rect.Dx()-1-x, y+15).R)) * levels(x) / 255
+			p.SetRGBA(x, y, darker(p.RGBAAt(x, y), min(shade, int(p.RGBAAt(x, y).R))))
+		}
+	}
+}
+
+func TestAPageWithoutItsBackIsMarkedAndNotRefused(t *testing.T) {
+	p := newDrawnPage(150, 420, 190, 11, paperWhite)
+	p.showThrough(func(int) int { return 32 })
+	result, page := convertPage(t, p.RGBA, Options{})
+	if result.Refusal != "" || page.Name != markedPage || marksIn(t, page, p.area(0, 100, 420, 90)) > 0 {
+		t.Errorf("it is offered as %s, with the refusal %q and the notes %q", page.Name, result.Refusal, result.Notes)
+	}
+}
+
+func TestNoPageIsOfferedThatKeepsHalfOfItsBack(t *testing.T) {
+	p := newDrawnPage(150, 420, 190, 11, paperWhite)
+	p.showThrough(func(x int) int { return []int{32, 55}[x/150%2] })
+	if result, last := convertPage(t, p.RGBA, Options{}); result.Refusal != faintPrint || last.Scale == PageScale {
+		t.Errorf("it is offered as %s, with the refusal %q", last.Scale, result.Refusal)
+	}
+}
+
+func TestAShadowDoesNotLetFaintPrintThrough(t *testing.T) {
+	blank := newDrawnPage(150, 630, 250, 11, paperWhite)
+	for _, nameAt := range []int{0, 40, 520} { // none, in the light, and in the shadow
+		p := blank.with(func(p *drawnPage) {
+			if nameAt > 0 {
+				p.print(nameAt, 200, 11, "Maria Lopez", color.Gray{222})
+			}
+			for x := 440; x < p.width; x++ {
+				light := uint8(255 - min(95, 6*(x-440)))
+				p.dye(x, 0, 1, p.height, color.RGBA{light, light, light, 255})
+			}
+		})
+		if result, _ := convertPage(t, p.RGBA, Options{}); result.Scale != "large" || (result.Refusal == faintPrint) != (nameAt > 0) {
+			t.Errorf("with a name at %d, the size is %s and the refusal is %q", nameAt, result.Scale, result.Refusal)
+		}
+	}
+}
+
+func TestSquaredPaperAndUnevenHighlightsAreNoFaintWriting(t *testing.T) {
+	forSmallPages(t, func(t *testing.T, r *rand.Rand, p *drawnPage) {
+		squared := p.with(func(p *drawnPage) {
+			ruling, step := darker(color.RGBA{228, 234, 245, 255}, r.IntN(8)), 14+r.IntN(6)
+			for at := 5; at < p.width; at += step {
+				p.dye(at, 0, 1, p.height, ruling)
+				p.dye(0, at, p.width, 1, ruling)
+			}
+		})
+		highlighted := p.with(func(p *drawnPage) {
+			for x := 40; x < 300; x += 2 {
+				p.dye(x, 130, 2, 12, color.RGBA{252, 250, uint8(140 - 100*(x/2%3/2)), 255})
+			}
+		})
+		if f := squared.sent(t, Options{}); f.Name != "page.png" { // a JPEG's ripples can still break up a line that grazes print
+			t.Errorf("squared paper is sent as %q", f.Name)
+		}
+		if f, refusal := highlighted.asJPEG(t, 90); refusal != "" || f.Name != "page.png" {
+			t.Errorf("a highlight is offered as %s, with the refusal %q", f.Name, refusal)
+		}
+	})
 }

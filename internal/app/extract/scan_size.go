@@ -15,6 +15,9 @@ import (
 // PageScale names the form of a page of text as a PNG, which is offered besides the Scales.
 const PageScale = "page"
 
+// markedPage is a file name that tells the recipient what a page lacks.
+const markedPage = "page-without-faint-marks.png"
+
 const (
 	pageSide      = 1440 // pixels, unless the print needs more. It gives A4 123 to the inch
 	maxPagePixels = 9_000_000
@@ -61,18 +64,21 @@ func suit(result Result, picture *image.RGBA, turn orientation, grey bool) (Resu
 	if side := int(math.Ceil(longer * share)); side > pageSide && own*pageSide/longer < sharpPrint {
 		s = newScan(turn.upright(shrink(picture, side)), own*share)
 	}
-	if drawn := s.page(own < sharpPrint || s.isFaded()); drawn != nil {
+	if drawn := s.page(own < sharpPrint || s.isFaded()); drawn != nil && !s.isHalfErased() {
 		page, err := pageFile(drawn, grey)
 		if err != nil {
 			return Result{}, err
 		}
 		if isLegible(page) {
-			result.Files = append(result.Files, page)
 			result.Scale = PageScale
 			result.Notes = append(result.Notes, pageNote)
 			if s.lostFaintPrint {
-				result.Refusal = faintPrint
+				page.Name = markedPage
+				if !s.showsItsBack() { // no box could cover that
+					result.Refusal = faintPrint
+				}
 			}
+			result.Files = append(result.Files, page)
 			return result, nil
 		}
 	}
@@ -80,7 +86,9 @@ func suit(result Result, picture *image.RGBA, turn orientation, grey bool) (Resu
 	if large := result.Files[2]; isLegible(large) || !s.isMostlyPrint() {
 		result.Scale = large.Scale
 		result.Notes = append(result.Notes, textNote)
-		if s.hasFaintLetters && !s.hasPhotograph() && !s.hasDarkPhotograph() && !s.isDark() { // a JPEG would keep them
+		// A JPEG keeps faint letters. Among a photograph's shades, or a shadow's, only a few that are on the paper count.
+		hasShades := s.hasPhotograph() || s.hasDarkPhotograph() || s.isDark()
+		if (s.faintLetters > 0 && !hasShades) || (s.lostFaintPrint && !s.showsItsBack()) {
 			result.Refusal = faintPrint
 		}
 	} else {
