@@ -8,7 +8,7 @@
 
 **Cause.** A grid's crossings had the shape of letters, and a highlight's ripples were taken for yellow writing. The back of a sheet was treated like one name, although no box can cover it. Nothing checked what the erasing had left.
 
-**Fix.** No threshold has changed. A mark that lies on an upright line is no letter, and only what is on the paper can cause a refusal. A page whose back was erased is sent as `page-without-faint-marks.png`. If over 100 slightly darker letters would remain, no page is offered, and the picture is refused.
+**Fix.** No threshold has changed. A mark that lies on an upright line is no letter, and only what is on the paper can cause a refusal. A page whose back was erased is sent as `page-without-faint-marks.png`, with a note to the source. If over 100 slightly darker letters would remain, no page is offered, and the picture is refused. The refusal advises only a black box or the large size, since a page may keep the darker letters.
 
 Of the tester's 111 ordinary pictures, 32 were refused, and 7 are. All seven have show-through: four scans with 20%, and three photographs with 10%, two of them as illegible.
 

@@ -178,7 +178,7 @@ func TestAPageWithoutItsBackIsMarkedAndNotRefused(t *testing.T) {
 	p := newDrawnPage(150, 420, 190, 11, paperWhite)
 	p.showThrough(func(int) int { return 32 })
 	result, page := convertPage(t, p.RGBA, Options{})
-	if result.Refusal != "" || page.Name != markedPage || marksIn(t, page, p.area(0, 100, 420, 90)) > 0 {
+	if result.Refusal != "" || page.Name != markedPage || !slices.Contains(result.Notes, faintNote) || marksIn(t, page, p.area(0, 100, 420, 90)) > 0 {
 		t.Errorf("it is offered as %s, with the refusal %q and the notes %q", page.Name, result.Refusal, result.Notes)
 	}
 }
