@@ -106,7 +106,7 @@ These are single runs of the original test, with the fixes of bugs 330, 331 and 
 
 ## What is still open
 
-- **The share falls only after a round has aborted,** and acts two rounds later. `replica.TestBugASuddenShortageOfBandwidthAbortsNoRound` shows that on a model of the links. No test in CI has real narrow links.
+- **The share falls only after a round has failed,** and [now acts on the next or the one after](../late-rounds.md). With a third of the bandwidth, the clients still fill the incoming link, and the ledger stalls. `overload.TestBugASuddenShortageOfBandwidthAbortsNoRound` shows that on a model of the links. No test in CI has real narrow links.
 - A gateway sees a queue only on its own machine, and only under Linux. Where a switch or a hypervisor holds the queue, fix 7 does nothing.
 - **Warming connections has no budget.** `/filler` took 16 MB at the start, and 5 to 7 MB in each of the first rounds after the stall, because connections had been replaced.
 - Calls that replace a failed or suspected peer, and the workers' backups for pieces, are outside the new budget. A gateway with a pace gets nothing from fix 1.

@@ -20,6 +20,6 @@ If only the workers' links between two positions were cut, every check passed an
 
 **Fix.** Workers already test their links to the other positions, with 10 KB every 0.75 s, and a test fails after 2.5 s without an answer. A narrow link passes it, and a cut does not. A worker now counts towards its position's third only while none of those tests fails. No call or format is new.
 
-**Tests.** `replica.TestACutBetweenTwoPositionsWorkersShedsNobody` was the expected failure. Its workers now answer with their tests' results, and it has all five directions in which workers call. `TestAnOverloadIsNotTakenForAnOutage` has a case whose tests are only overdue.
+**Tests.** `replica.TestACutBetweenTwoPositionsWorkersShedsNobody` was the expected failure. Its workers now answer with their tests' results, and it has all five directions in which workers call. `TestAnOverloadIsNotTakenForAnOutage` has a case whose tests are only overdue. `sim.TestACutBetweenWorkersDoesNotEndInAnOverload` has the real workers.
 
 **Cost.** A link so narrow that 10 KB takes over 2.5 s for 5 s in a row counts as cut. Until a position's replicas are upgraded, they miss a cut as before.

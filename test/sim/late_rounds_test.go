@@ -32,7 +32,11 @@ func TestHiddenLinksCarryWhatFitsInAnOverload(t *testing.T) {
 						}
 					})
 				}
-				wantRecovery(t, c.run(t)[firstShort:], 0.35/load)
+				rounds := c.run(t)[firstShort:]
+				if rounds[0].committed { // if only just, so the two bad rounds are still to come
+					rounds = rounds[1:]
+				}
+				wantRecovery(t, rounds, 0.35/load)
 			})
 		})
 	}
