@@ -61,6 +61,9 @@ We ran fifteen at once on 14 cores, three times. **That was too many, and 40 of 
 
 Earlier runs on five cores, one each, agree. At 2 and 3, the workers' links took A, 5, 45, A, 35, 22 and A, A, 1, 24, 24, 23, with a lag of over 4 s. The links to position 2 aborted every round at 2 and 3 in runs that were not void.
 
+The gateways' cores at 1.5 ran once more, old and new side by side, and neither run was void. The old code took 54, 25, 23, 23, 23 and 23, and the new 51, 22, 26, 26, 25 and 26. So that goodput is unchanged, and the factor is probably too harsh for this host.
+We did not keep the kinds of the violations at a third of the links. One more such run had none.
+
 Nobody was shed in `calm`, in `zone-loss`, in two runs of `dead`, or in the tester's model of thirty machines. Those had cores of their own, and none was void.
 
 ## What stands in the way
