@@ -81,3 +81,42 @@ func TestOnlyAConfirmedSilenceMovesMuchWork(t *testing.T) {
 		})
 	}
 }
+
+// Each request needs two copies, as for a reply table. A zone's nodes answer pings, and never finish a call.
+func TestAHungZoneIsBypassedAsFastAsItsBackupsAnswer(t *testing.T) {
+	cost := Cost{Bytes: 45 << 20, Time: 6 * time.Second}
+	for size := 3; size <= 60; size += 3 {
+		for _, backupTakes := range []time.Duration{10 * time.Millisecond, cost.Time / 4} {
+			bubble.Test(t, func(t *testing.T) {
+				p := &peers{list: slices.Repeat([]peer{{after: time.Hour}, {after: backupTakes}, {after: backupTakes}}, size/3)}
+				took := p.askEach(t.Context(), t, Hedge{Need: 2, Cost: cost})
+
+				atOnce := max(1, size/10)
+				turns := time.Duration((size/3 + atOnce - 1) / atOnce)
+				most := backupTakes + MinHedgeDelay + cost.Time/4 + turns*(backupTakes+overdraftInterval)
+				if backups := len(p.asked) - 2*size; took > most || backups != 2*size/3 {
+					t.Errorf("with %d nodes that take %v, %d backups were asked, and it took %v, want at most %v", size, backupTakes, backups, took, most)
+				}
+			})
+		}
+	}
+}
+
+// Backups that win, but only after longer than they should take, show that there is no room for more.
+func TestASlowBackupEarnsNoFurtherGuess(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		cost := Cost{Bytes: 45 << 20, Time: 3 * time.Second}
+		slow := peer{after: cost.Time + 100*time.Millisecond}
+		p := &peers{list: []peer{{after: time.Hour}, slow}}
+		client := NewClient(p)
+		if _, err := client.First(t.Context(), Hedge{Calls: p.inOrder(), Eager: true, Cost: cost}); err != nil {
+			t.Fatal(err)
+		}
+
+		others := someWorkers(4)[2:]
+		if client.budget.bypass(others[0], false, Cost{Bytes: cost.Bytes, Time: time.Hour}) {
+			t.Error("the guess was refunded")
+		}
+		time.Sleep(2 * linger)
+	})
+}

@@ -304,10 +304,22 @@ func (f *fanOutState) handle(e event) {
 		f.states[e.Index] = answered
 		f.answers = append(f.answers, e.Answer)
 		f.Repeats.settle(f.size(), f.charged, e.took < max(f.Delay, MinHedgeDelay))
+		if len(f.answers) == f.Need && e.took < f.Cost.Time {
+			f.refundOutrun(e)
+		}
 	case f.shortfall() > 0:
 		f.start(e.Index, running)
 	default:
 		f.cursor = min(f.cursor, e.Index) // it is still the next in line
+	}
+}
+
+// refundOutrun refunds the guesses against the late nodes that a backup has outrun. A silence is left to the replicas to confirm.
+func (f *fanOutState) refundOutrun(backup event) {
+	for i, state := range f.states[:backup.Index] {
+		if state == running && !f.client.detector.suspects(f.Calls[i].To) {
+			f.client.budget.refund(f.Calls[i].To)
+		}
 	}
 }
 
@@ -404,6 +416,9 @@ func (c *Client) fanOut(ctx context.Context, h Hedge, width int) ([]Answer, erro
 		}
 		if f.overBudget && askBudget == nil {
 			askBudget = time.After(overdraftInterval)
+			if addBackup != nil && f.Cost.Time > 0 { // a backup's time begins when it is asked
+				addBackup = time.After(3 * f.hedgeDelay())
+			}
 		}
 
 		select {
@@ -428,9 +443,7 @@ func (c *Client) fanOut(ctx context.Context, h Hedge, width int) ([]Answer, erro
 				addBackup = time.After(f.hedgeDelay())
 			}
 		case <-addBackup:
-			if f.overBudget && f.Cost.Time > 0 { // the last backup has yet to be asked
-				addBackup = time.After(3 * f.hedgeDelay())
-			} else if !f.affordBackup() {
+			if !f.affordBackup() {
 				addBackup = time.After(minBackoff)
 			} else if f.blameNext() {
 				addBackup = time.After(3 * f.hedgeDelay())
