@@ -223,8 +223,8 @@ func (r *Relay) submitToShard(ctx context.Context, intake openIntake, shard int,
 		answers, err := r.client.Hedge(attempt, request)
 		stop()
 		if err == nil {
+			r.silences.confirmed(shard, answers[0].Index)
 			if answers[0].Index == 0 {
-				r.silences.confirmed(shard)
 				r.noteConfirmed(len(body)/onion.Size, time.Since(began))
 			}
 			// A process that starts before intake opens relies on this: nothing has been accepted yet.
