@@ -68,6 +68,7 @@ type Hedge struct {
 type Answer struct {
 	Index int
 	Body  []byte
+	Took  time.Duration
 }
 
 // Hedge returns the first Need answers. Unless Once or Final says otherwise, it keeps
@@ -127,8 +128,7 @@ const (
 // An event is the end of a call, or of its probe.
 type event struct {
 	Answer
-	err  error
-	took time.Duration
+	err error
 }
 
 // fanOutState is one Hedge or Broadcast in progress. Only fanOut's goroutine touches it.
@@ -269,7 +269,7 @@ func (f *fanOutState) start(i int, state callState) {
 		} else {
 			e.Body, e.err = f.client.do(f.ctx, call, late)
 		}
-		e.took = time.Since(began)
+		e.Took = time.Since(began)
 
 		if f.ctx.Err() != nil {
 			context.AfterFunc(f.lingering, unwatch)
@@ -303,8 +303,8 @@ func (f *fanOutState) handle(e event) {
 	case was == running:
 		f.states[e.Index] = answered
 		f.answers = append(f.answers, e.Answer)
-		f.Repeats.settle(f.size(), f.charged, e.took < max(f.Delay, MinHedgeDelay))
-		if len(f.answers) == f.Need && e.took < f.Cost.Time {
+		f.Repeats.settle(f.size(), f.charged, e.Took < max(f.Delay, MinHedgeDelay))
+		if len(f.answers) == f.Need && e.Took < f.Cost.Time {
 			f.refundOutrun(e)
 		}
 	case f.shortfall() > 0:

@@ -223,7 +223,7 @@ func (r *Relay) submitToShard(ctx context.Context, intake openIntake, shard int,
 		answers, err := r.client.Hedge(attempt, request)
 		stop()
 		if err == nil {
-			r.silences.confirmed(shard, answers[0].Index)
+			r.silences.confirmed(shard, answers[0], r.net.Period)
 			if answers[0].Index == 0 {
 				r.noteConfirmed(len(body)/onion.Size, time.Since(began))
 			}
