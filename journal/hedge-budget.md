@@ -41,7 +41,8 @@ It asks the first worker in [the piece's order](../docs/design.md#the-roster), a
 
 Hedging must not feed an overload, so a caller asks for backups of at most half of a position's workers at once (`rpc/budget.go`). Backups that rest on a guess may fetch a tenth of the position's bytes, or one shard.
 A guess is that a piece is late, or that a worker of the caller's own position is silent although the replicas do not say so. A call that has failed is always replaced.
-A gateway's backups repeat whole transfers, so those that do not help may cost only about a tenth of the bytes that were answered in time (`rpc/repeats.go`). A shard whose first log has confirmed nothing for an eighth of a period is exempt, unless the gateway's link is congested.
+A guess against a late worker is refunded once its backup has answered first, within the time that a full shard should take ([bug 1225](bugs/bug-1225-a-hung-zone-aborts-rounds.md)).
+A gateway's backups repeat whole transfers, so those that do not help may cost only about a tenth of the bytes that were answered in time (`rpc/repeats.go`). A shard whose first log has confirmed nothing for an eighth of a period is exempt, unless the gateway's link is congested and no other log confirms quickly.
 One controller in each gateway asks for a share of the clients (`gateway/overload`), and the replicas take the median. It goes by the gateway's cores, its link, and the latency of the last round. Before anybody is shed, gateways whose Answers take a fifth of their links call off the hedged claims.
 A gateway whose link is full reports congestion, slows down handshakes, and ignores datagrams that ask for keys while its queue is long (`gateway/link.go`). While most gateways report it, the replicas wait longer for a reply table's second copy.
 A backup worker does nothing until it is asked. It used to take over by itself, which [fed a collapse](slow-hosts.md).
