@@ -33,3 +33,6 @@ We ran the simulator's overloads with this fix, that of [bug 1225](bug-1225-a-hu
 | links at a load of 1.5: the last round's clients, in ten runs | 32% to 100%, mean 70% | 34% to 100%, mean 67% |
 
 Runs at a load of 1.5 differ too much to show a small change, so we also counted how often each new rule acted. In three of them, the shorter grace caused 8 of 1,542 dials, and two guesses were refunded.
+
+With the final code, `TestHiddenLinksCarryWhatFitsInAnOverload/of_workers` failed in 5 of 51 runs, and without these fixes in 1 of 51. Both versions sometimes cut the share twice.
+The new rules acted at most three times in a failing run, about as often as in the others. So we think that the difference is chance, but have not shown that.
