@@ -16,6 +16,6 @@ That needs three facts. The rejected ways were only reasoned about.
 
 An open tab does not take over a draft when another closes, because its user could be typing into that field at that moment. It takes a reload, or a new tab.
 
-**What it costs.** A draft cannot be continued in a second tab while the first is open. Loading the page takes two more small requests. A browser may save the tab's number with its session, and may note that the page's origin has used a lock; neither says anything of a draft, and we did not inspect a profile for them. In a browser without Web Locks each reload is a new tab, which gets the newest draft that was left.
+**What it costs.** A draft cannot be continued in a second tab while the first is open. Loading the page takes two more small requests. A browser may save the tab's number with its session, and may note that the page's origin has used a lock; neither says anything of a draft, and we did not inspect a profile for them. Chromium keeps `window.name` when the tab goes to another site, which can then read the number and guess where its visitor has been. Firefox clears it. In a browser without Web Locks each reload is a new tab, which gets the newest draft that was left.
 
 If a tab closes while a send is under way, and another page takes over the draft before the send ends, the server drops that draft only if it is exactly the text that was sent.

@@ -26,7 +26,7 @@ The eye needs more contrast for fine detail than for a large shape, and least se
 | the same, but fainter or under a marker | erased |
 | thin and yellow, and not in or beside a long or dark stroke | erased, with a refusal if it may have been writing |
 
-Over 100 faint letters are taken for the back of the sheet. Then equally faint detail is erased all over the page, because between the lines only slivers of it show. No box could cover the back of a sheet, so such a page is not refused. Its file name tells the recipient, and a note tells the source. If over 100 letters of 40 levels would remain, no page is offered. A page that would have to go as a JPEG is refused if it has faint letters and no photograph, or a few noticeable ones on its paper. [Bug 1202](bugs/bug-1202-ordinary-scans-refused.md) has the reasons.
+Over 100 faint letters are taken for the back of the sheet. Then equally faint detail is erased all over the page, because between the lines only slivers of it show. They may also be [pencil on the front](bugs/bug-1280-pencil-taken-for-the-back.md), so the source must choose a size if they are noticeable. The page's file name then tells the recipient. If over 100 letters of 40 levels would remain, no page is offered. A page that would have to go as a JPEG is refused if it has faint letters and no photograph, or a few noticeable ones on its paper. [Bug 1202](bugs/bug-1202-ordinary-scans-refused.md) has the reasons.
 
 ## Measurements
 

@@ -13,3 +13,5 @@
 **Test.** `TestAnUploadThroughAProxyIsConfirmedIfItArrivesInTime` in `lookup`, with a proxy that drops what it holds.
 
 **Cost.** Up to four attempts can run at once. With a stream each, 11 KB/s is enough, where 40 KB/s was needed. If they share one slow line, the first needs about 20 KB/s by arithmetic. A desk that has an attempt open, and lacks a confirmation that it wants, reports its upload only when the timetable ends.
+
+**Verdict.** An independent tester, a model, ran the real programs once behind a proxy of 35 KB/s. The desk reported its upload with no error, about 150 seconds after a desk with a fast proxy. A real Tor connection was not tried.

@@ -13,3 +13,5 @@
 **Test.** `TestAFullStoresBackupIsWithinTheLimit` in `store`.
 
 **Cost.** An earlier release reads only the first GiB of such a file, and calls it damaged. A backup of this size was not tried in a browser.
+
+**Verdict.** An independent tester, a model, restored backups of 256 KiB to 2 MiB from the last release with this one, and the reverse. Every message and file was listed. A full store was not tried.

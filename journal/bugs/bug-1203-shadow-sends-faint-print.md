@@ -13,3 +13,5 @@
 **Test.** `TestAShadowDoesNotLetFaintPrintThrough` in `extract`.
 
 **What is left.** With a shadow or a photograph, a JPEG still keeps the back of the sheet, and faint print under a coloured or grey marker, as in the last release.
+
+**Verdict.** An independent tester, a model, ran the three drawn photographs with a shadow again, and all were refused. No real photograph was tried.

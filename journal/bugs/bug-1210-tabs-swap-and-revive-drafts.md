@@ -15,3 +15,5 @@
 Five tests demanded that a second tab shows the first one's draft, or used revisions, and are removed: `TestASentDraftLeavesASecondTab`, `TestADraftThatAnotherTabFinishedAndSentDoesNotComeBack`, `TestADraftThatAnotherTabCorrectedAndSentDoesNotComeBack`, `TestTheFirstWordsOfASentDraftDoNotComeBack` and `TestAClosedTabsDraftIsTheNextToBeLoaded`. `TestASendKeepsWhatWasTypedInAnotherTab` and `TestASendKeepsADraftThatHasBranchedOff` lose the step that demanded it. `TestThePageOpensNoConversationByItself` now types its draft in the tab, where it had posted one from outside.
 
 **Cost.** A second tab does not show the draft of a tab that is still open. The page's own `GET api/drafts` returns plain texts again.
+
+**Verdict.** An independent tester, a model, tried the real programs in Chromium with closed, crashed, duplicated and locked tabs, Back, reloads during a send, two browsers and two journalists, and reloads and closed tabs in Firefox. No sent text returned, and no draft reached the wrong conversation or journalist. The last 400 ms of typing are lost if another tab locks the page then and this one is reloaded while locked, and Chromium [shows the tab's number to the next site](../drafts-have-one-owner.md). The removed tests demanded the sharing that was ended on purpose, and no changed test is weaker.

@@ -13,3 +13,5 @@
 **Tests.** `web.TestADraftThatIsTooLongToKeepSaysSoAndOutlastsALock` and `TestTheComposersErrorGoesWithItsText`.
 
 **Cost.** None. The server still keeps no text over 256 KiB, which is far more than a message can hold.
+
+**Verdict.** An independent tester, a model, read the change and its tests, and found no fault. The tester did not try such a draft on the real programs.

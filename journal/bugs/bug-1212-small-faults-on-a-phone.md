@@ -14,3 +14,5 @@
 The last three tests give the page's own code a made-up state, and run no network.
 
 **Cost.** None.
+
+**Verdict.** An independent tester, a model, did not try these fixes. They changed no existing test.

@@ -24,3 +24,5 @@
 **Tests.** `commands.TestWhoeverTakesTheDesksPortGetsNothingFromJournalistOpen` and `TestNobodyCanTakeTheHealthPortWhileTheDeskIsDown` use real processes. The second plays systemd's part; the changed unit has not been run under systemd. `web.TestARelayGivesTheTokenToNobodyButTheDesk` puts a plain server, and a colleague with a key of their own, at the port. `TestARelayAdmitsOnlyItsOwnAddress` and `TestAJournalistWorksThroughARelay` check the relay's own port, and the page in Chromium.
 
 **Cost.** A journalist needs the program. Whoever has the desk's store and its passphrase can pose as the desk to the relay. A monitor's request now starts a desk that was stopped without its socket unit, and waits while the desk is down.
+
+**Verdict.** An independent tester, a model, did not try `journalist open`. The journalists in the tests of [bug 1210](bug-1210-tabs-swap-and-revive-drafts.md) used their lasting addresses, which still work.

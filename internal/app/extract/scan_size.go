@@ -34,8 +34,9 @@ const (
 	pageNote   = "The picture seems to be a page of text, which may be illegible at the small and medium sizes. As a page it is sharper, and only marks that need their colours keep them. Check the preview."
 	textNote   = "The picture seems to show text, which may be illegible below the large size. A sharp scan without photographs can go as a page, which is much faster."
 	illegible  = "the picture's print would be illegible at every size that can be sent; crop it and send it in parts, or choose a size yourself"
-	faintNote  = "Faint marks all over the sheet, such as print on its back, are left out of the page, and its file name says so. If they matter, choose the large size."
 	faintPrint = "the picture has very faint writing, which may be pencil, or may show through tape, a marker or the sheet; black it out to hide it, or choose the large size to send it"
+
+	faintAllOver = "the picture has much faint writing, which may be pencil or the back of the sheet; choose the large size to send it, or the page size to leave out the faintest, and check the preview"
 )
 
 // suit adds the files of a picture, and chooses one.
@@ -75,10 +76,9 @@ func suit(result Result, picture *image.RGBA, turn orientation, grey bool) (Resu
 			result.Notes = append(result.Notes, pageNote)
 			if s.lostFaintPrint {
 				page.Name = markedPage
-				if s.showsItsBack() { // no box could cover that
-					result.Notes = append(result.Notes, faintNote)
-				} else {
-					result.Refusal = faintPrint
+				result.Refusal = faintPrint
+				if s.showsItsBack() { // no box could cover that, but it may be pencil on the front
+					result.Refusal = faintAllOver
 				}
 			}
 			result.Files = append(result.Files, page)
