@@ -27,6 +27,7 @@ const (
 	idleKind kind = iota // nothing from the application
 	talkKind
 	knockKind
+	wideKind // a talkKind whose round has brought a wide body
 )
 
 // An entry is a round that has not been reported. While the round is pending, the entry
@@ -288,7 +289,7 @@ func (s *state) oldest() (Result, bool) {
 		return Result{}, false
 	}
 	e := &s.entries[0]
-	return Result{Round: e.Round, Outcome: e.Outcome, Talked: e.Kind != idleKind, Payload: e.Payload, Dropped: int(s.Dropped)}, true
+	return Result{Round: e.Round, Outcome: e.Outcome, Talked: e.Kind != idleKind, Payload: e.Payload, Dropped: int(s.Dropped), Wide: e.Kind == wideKind}, true
 }
 
 // reported removes a result once Report has returned.

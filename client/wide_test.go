@@ -2,8 +2,11 @@ package client
 
 import (
 	"math/rand/v2"
+	"sync"
 	"testing"
 
+	gw "github.com/harborline/deaddrop/internal/device/session/gatewaytest"
+	"github.com/harborline/deaddrop/internal/lab/bubble"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
 )
 
@@ -37,4 +40,28 @@ func TestAMessageIsSealedWideOnlyIfItSaysSo(t *testing.T) {
 			t.Errorf("a message for which Wide is %t has another core", wide)
 		}
 	}
+}
+
+func TestAResultSaysWhetherThePartnersMessageWasWide(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w := gw.New(t, 2)
+		alice := newUser(t, w, says("from alice", true))
+		bob := newUser(t, w, func(round uint64) *Message {
+			m := says("from bob", false)(round)
+			m.Wide = round == 3
+			return m
+		})
+		var wg sync.WaitGroup
+		wg.Go(func() { bob.must(bob.run(4, 5)) })
+		alice.must(alice.run(4, 5))
+		wg.Wait()
+
+		alice.want(2, Delivered, Delivered, Delivered)
+		bob.want(2, Delivered, Delivered, Delivered)
+		for i, r := range alice.results {
+			if sent := bob.compose(r.Round); r.Wide != sent.Wide || r.Payload != sent.Payload || !r.Talked || bob.results[i].Wide {
+				t.Errorf("in round %d alice has %+v, and bob has %+v", r.Round, r, bob.results[i])
+			}
+		}
+	})
 }

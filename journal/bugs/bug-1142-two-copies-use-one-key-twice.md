@@ -8,10 +8,10 @@
 
 **Cause.** Only the round and the side determine the key, and a body has no room for a nonce.
 
-**Fix.** A *wide* body is the payload and 16 zeros, enciphered as one block with EME under a key of its own. That is the usual encode-then-encipher construction, and has the same length. Every client seals both kinds in every round and keeps one, and tries both on every reply. A side sends wide bodies while its partner's latest bare acknowledgement has said that it opens them, in a byte of padding that earlier releases ignore. Position 3 cannot see that byte, or tell the two kinds apart.
+**Fix.** A *wide* body is the payload and 16 zeros, enciphered as one block with EME under a key of its own. That is the usual encode-then-encipher construction, and has the same length. Every client seals both kinds in every round and keeps one, and tries both on every reply. A side sends wide bodies while its partner's latest body [was wide](bug-1250-a-partner-that-goes-back-hears-nothing.md), or was a bare acknowledgement that said that it opens them, in a byte of padding that earlier releases ignore. Position 3 cannot see that byte, or tell the two kinds apart.
 
 AES-GCM-SIV would do as well, but Go's standard library lacks it, and the messenger already depends on EME.
 
 **Tests.** `convo.TestTwoRunningCopiesUseNoOneTimeKeyTwice` replaces the expected failure, which demanded different secrets. No cipher could meet that, because the secret also gives the mailbox. There are also `TestAPartnerOfAnEarlierReleaseGetsNoWideBody`, `onion.TestTwoWideBodiesOfOneDropHaveNothingInCommon` and `client.TestAMessageIsSealedWideOnlyIfItSaysSo`. A desk and a source of the fourth release each talked with an upgraded partner on a network of real processes, through a renewal of the keys.
 
-**Cost.** Two more key derivations and about 30 AES blocks for each line and round. If a partner goes back to an earlier release with a text still queued, it hears nothing until it upgrades again or cancels that text.
+**Cost.** Two more key derivations and about 30 AES blocks for each line and round.

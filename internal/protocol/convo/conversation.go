@@ -113,7 +113,7 @@ type saved struct {
 
 	PreviousEpoch uint64 `json:",omitzero"` // the round in which the epoch before this one began, or 0
 	Announce      bool   `json:",omitzero"` // see AnnounceRestore
-	Wide          bool   `json:",omitzero"` // the partner's latest frame of typeNone has said that it opens wide bodies
+	Wide          bool   `json:",omitzero"` // the partner's latest body was wide, or said that it opens such bodies
 
 	Generations   generations `json:",omitzero"`
 	RenewedBefore uint64      `json:",omitzero"` // one more than the last epoch that was renewed by post
@@ -419,7 +419,9 @@ func (c *Conversation) HandleResult(r exchange.Result) (events Events) {
 		s.retireBelow(rank{Epoch: step.epoch}, r.Round)
 		step.fileRoom = c.FileRoom
 		step.dates = c.dates()
-		s.receive(decodeFrame(&payload), step, &events)
+		f := decodeFrame(&payload)
+		s.Wide = r.Wide || f.opensWide // every frame counts, since a partner that has gone back to an earlier release may only repeat pieces
+		s.receive(f, step, &events)
 	}
 	if known && !step.knock {
 		s.Silence.note(r, step.met)
@@ -437,9 +439,6 @@ func (c *Conversation) HandleResult(r exchange.Result) (events Events) {
 
 // receive takes the partner's frame of the step's round.
 func (s *saved) receive(f frame, step step, events *Events) {
-	if f.Control == typeNone {
-		s.Wide = f.opensWide
-	}
 	stored := s.In.receive(f, step, events)
 	if stored {
 		switch f.Control {

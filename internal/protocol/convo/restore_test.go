@@ -129,6 +129,7 @@ func (w *forkedWorld) play(fateOf func() fate) {
 			if len(others) == 1 && message.First != v.First {
 				r.Outcome = exchange.Delivered
 				r.Payload = message.Payload
+				r.Wide = message.Wide
 				r.senderHad = sender.shown
 			}
 		}
@@ -495,5 +496,57 @@ func TestAPartnerOfAnEarlierReleaseGetsNoWideBody(t *testing.T) {
 		if wide := reload(ours).Compose(w.round + 1).Wide; wide != upgraded {
 			t.Errorf("the partner is upgraded: %t, and the body is wide: %t", upgraded, wide)
 		}
+	}
+}
+
+// Such a partner hears no wide body, so it repeats its pieces and never sends the acknowledgement that says what it opens.
+func TestAPartnerThatGoesBackToAnEarlierReleaseHearsUsAgain(t *testing.T) {
+	for old := range 2 {
+		for _, cancels := range []bool{false, true} {
+			w := newForkedWorld(t)
+			ours, theirs := w.machines[1-old][0], w.machines[old][0]
+			w.say(old, theirs, 10*PieceSize)
+			if cancels {
+				w.cancel(theirs, theirs.c.s.Out.Count)
+			}
+			text := w.say(1-old, ours, 10*PieceSize)
+
+			for range 30 {
+				w.round++
+				a, b := ours.c.Compose(w.round), theirs.c.Compose(w.round)
+				toUs := exchange.Result{Round: w.round, Outcome: exchange.PartnerAbsent, Talked: true}
+				toThem := toUs
+				if a.Secret == b.Secret {
+					key := newFrameKey(b.Secret, b.First)
+					f := decodeFrame(new(key.decipher(b.Payload)))
+					f.opensWide = false
+					toUs.Outcome, toUs.Payload = exchange.Delivered, key.encipher(f.encode())
+					if !a.Wide {
+						toThem.Outcome, toThem.Payload = exchange.Delivered, a.Payload
+					}
+				}
+				ours.c.HandleResult(toUs)
+				ours.c = reload(ours.c)
+				for _, item := range theirs.c.HandleResult(toThem).Arrived {
+					theirs.shown = append(theirs.shown, item.Text)
+				}
+			}
+			if !slices.Equal(theirs.shown, []string{text}) || len(ours.c.Pending())+len(theirs.c.Pending()) > 0 {
+				t.Errorf("side %d shows %d texts, and %v and %v are pending", old, len(theirs.shown), ours.c.Pending(), theirs.c.Pending())
+			}
+		}
+	}
+}
+
+func TestUpgradedPartnersStayWideThroughLongTextsAndATurn(t *testing.T) {
+	w := newForkedWorld(t)
+	for side, machines := range w.machines {
+		w.say(side, machines[0], 64*PieceSize)
+		machines[0].c.s.Turn.Due = w.round
+	}
+	w.recording = true
+	w.run(128+turnRounds, w.inEpoch(2))
+	if i := slices.IndexFunc(w.tape, func(v visit) bool { return !v.Wide }); i >= 0 {
+		t.Errorf("body %d of %d is not wide", i, len(w.tape))
 	}
 }

@@ -64,6 +64,7 @@ type Result struct {
 	Talked  bool
 	Payload [PayloadSize]byte
 	Dropped int
+	Wide    bool
 }
 
 // A Knock is a note to the reader of a board; see client.Knock.

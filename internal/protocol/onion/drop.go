@@ -78,11 +78,17 @@ func (d *Drop) Incoming() BodyKey { return d.recv }
 
 // Open reports false unless the body was sealed under this key, by Seal or SealWide. It always tries both.
 func (k BodyKey) Open(b Body) (p Payload, ok bool) {
+	p, _, ok = k.OpenEither(b)
+	return p, ok
+}
+
+// OpenEither is like Open, and also says whether the body is from SealWide.
+func (k BodyKey) OpenEither(b Body) (p Payload, isWide, ok bool) {
 	_, err := newAEAD(k[:]).Open(p[:0], zeroNonce(), b[:], nil)
 
 	plain := wideCipher(k).Decrypt(make([]byte, aes.BlockSize), b[:])
 	defer clear(plain)
 	wide := subtle.ConstantTimeCompare(plain[PayloadSize:], make([]byte, len(b)-PayloadSize))
 	subtle.ConstantTimeCopy(wide, p[:], plain[:PayloadSize])
-	return p, err == nil || wide == 1
+	return p, wide == 1, err == nil || wide == 1
 }
