@@ -17,3 +17,5 @@ For any other store, we considered holding queued messages until the partner has
 **Tests.** `messenger.TestAListedDeskThatIsPutBackPublishesNoCancelledAnswer` starts the desk in each round of an issue, and fails without the fix. `TestAListedDeskThatWasOnlyOffHoldsNothing` is its control.
 
 **Cost.** One write for each conversation when it happens. A message that was written just after that start is held too. If the first read fails, a line or the first block can still carry a cancelled message.
+
+**Verdict.** An independent tester, a model, put a listed desk's folder back on real processes, and it held the cancelled answer. Kills, an upgrade, and a return to the fourth release raised no false alarm. By reading, a corrupt table server cannot raise one either, since a head counts only if all three positions list it, but none was tried.

@@ -15,3 +15,5 @@ AES-GCM-SIV would do as well, but Go's standard library lacks it, and the messen
 **Tests.** `convo.TestTwoRunningCopiesUseNoOneTimeKeyTwice` replaces the expected failure, which demanded different secrets. No cipher could meet that, because the secret also gives the mailbox. There are also `TestAPartnerOfAnEarlierReleaseGetsNoWideBody`, `onion.TestTwoWideBodiesOfOneDropHaveNothingInCommon` and `client.TestAMessageIsSealedWideOnlyIfItSaysSo`. A desk and a source of the fourth release each talked with an upgraded partner on a network of real processes, through a renewal of the keys.
 
 **Cost.** Two more key derivations and about 30 AES blocks for each line and round.
+
+**Verdict.** An independent tester, a model, found the construction sound by reading, and saw an upgraded partner talk with one of the fourth release on real processes. A partner that went back to that release heard nothing, even after cancelling, which was [bug 1250](bug-1250-a-partner-that-goes-back-hears-nothing.md). The audit's own tests and its test of conformance passed before that fix, and three of the site's tests after it. Two running copies were not tried on real processes.

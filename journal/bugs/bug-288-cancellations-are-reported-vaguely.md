@@ -19,3 +19,5 @@ It leaves within four rounds of the source's last result, or never, and is not s
 `messenger.TestADeskStopsAwaitingACancelledTip` and `TestADeskErasesThePiecesOfACancelledPost` were expected failures. `TestACancellationIsAnnouncedByOneCountedBoxAndOnlyAtOnce` checks the limits.
 
 **Cost.** One knock, of those that the user had agreed to, and the desk learns that the source chose to stop. If a backup then goes on with the cancelled tip, the desk gets its text only after accepting, or when the source knocks again.
+
+**Verdict.** An independent tester, a model, cancelled a tip and a post on real processes, with both sides upgraded and with either of the fourth release. The tip became incomplete only between upgraded programs, and the next post always arrived. By reading, the extra box is counted and looks like any other piece, but no traffic was measured.

@@ -27,3 +27,5 @@ These three were only reasoned about.
 **Tests.** `convo.TestALineShowsWhatWasDeliveredOffItAndLost`, `TestALineDoubtsNothingThatThePartnerHolds`, `TestALostPostIsNoticedAfterManyCancelledOnes`, `TestATextFromTheLineIsCheckedAfterManyCancelledPosts`, `TestAFullRowDoubtsNothingThatTheDeskHolds`, `TestALostPostIsNoticedAfterManyLaterTexts` and `messenger.TestALineShowsThatADeskHasLostAPost`. The random histories check all of the last 16 deliveries again. `convo.TestALostPostIsNoticedAlthoughTheDeskFindsAllLaterOnesAgain` was an expected failure, and `TestALongTalkOffTheLineDoubtsNothing` looks for false alarms. Expected to fail: `convo.TestBugALostPostIsNoticedAfterAnyNumberOfLaterOnes`.
 
 **Cost.** The query takes one round of the line in each direction, and a conversation's record grows by about 660 bytes. A source that is restored, and whose abandoned copy delivered over 48 records, may mark old ones that the desk has. If a desk stores over 112 cancelled posts among the last 16 deliveries, it forgets the oldest of those, which is then marked as possibly missing.
+
+**Verdict.** An independent tester, a model, read the third fix, and repeated its tests 21 times each with `.ci/new`. On real processes, a post that followed a cancelled one was delivered, also with either side of the fourth release. A loss behind more than 16 posts was not tried there.

@@ -22,3 +22,5 @@ These four were only reasoned about.
 **Tests.** `convo.TestNoRecordDrawsAnEarlierRecordsID` makes every random draw the same, and lost the 257th record without the fix. `TestDrawnIDsKeepHalfOfTheirChoices` bounds the cost. `TestBugARecordWithAnEarlierRecordsIDIsShown` overwrites an ID after it is drawn, as only a restore now can, and is still an expected failure.
 
 **Cost.** A conversation's record grows by about 700 bytes, within its padding. The chance after a restore rises by up to a factor of about two in a long conversation.
+
+**Verdict.** An independent tester, a model, read the change, and repeated its tests 21 times each with `.ci/new`. The new list took 686 bytes, and a record's padding had over 8,000 to spare during a renewal. No collision was forced on real processes.

@@ -15,3 +15,5 @@ Naming only the first conversation would lose a restriction that was set on the 
 **Tests.** `messenger.TestAnUnpostedReconnectionCannotBeContinued`, `TestARestrictionOutlastsAReconnectionThatTheDeskHasLost`, which was an expected failure, and `convo.TestEveryLaterReconnectionAlsoNamesTheFirstConversation`.
 
 **Cost.** A source must finish its reconnection before the next. A later claim takes 16 more bytes of a post or an addition. Whoever seizes either store can link the first conversation with the latest, even if those in between were removed.
+
+**Verdict.** An independent tester, a model, read the change, and had a restricted source reconnect twice on real processes, with both sides upgraded and with either of the fourth release. Each request kept its readers, and a stranger's request stayed open. A desk that has lost the first reconnection was not tried on real processes.

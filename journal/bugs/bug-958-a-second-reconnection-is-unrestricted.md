@@ -15,3 +15,5 @@ Counting the ancestors too is simpler, but a source that had been passed from on
 **Tests.** `messenger.TestARestrictedReconnectionCoversTheNextOne`, which was an expected failure, and `TestARestrictionCoversItsFamilyAfterARemovalAndARestart`. The model in `TestJournalistsSeeAndRemoveWhatAModelAllows` demanded the old behaviour, and now has the new rule. It found that a request without a record took its readers anew at a restart, so a change of readers now saves the family's requests first.
 
 **Cost.** The owner may have to choose a request's readers. A restriction that is set after a request has arrived does not pass sideways to it.
+
+**Verdict.** An independent tester, a model, found by reading no way in which a claim changes another conversation's readers, and saw chains of reconnections keep theirs on real processes. The changed model is as strict as before. Two reconnections from one conversation were not tried on real processes.
