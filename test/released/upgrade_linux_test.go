@@ -75,6 +75,16 @@ func TestAWithdrawnSigningKeyLapsesWithoutAnEdition(t *testing.T) {
 		n := startNetwork(t, f, programs, 18*day)
 		n.everyOperator("operator", "renew")
 		n.everyOperator("status")
+		for office, due := range map[string]bool{"office1": false, "office2": false, "office3": true} {
+			n.await(func() error {
+				cmd := n.command("deaddrop-server", "status")
+				cmd.Dir = n.path(office)
+				if output, err := cmd.CombinedOutput(); err != nil || bytes.Contains(output, []byte("due for renewal: replica0")) != due {
+					return fmt.Errorf("status in %s: %v\n%s", office, err, output)
+				}
+				return nil
+			})
+		}
 		n.startMessengers("source")
 		n.await(func() error {
 			status, _ := n.command("deaddrop", "status", "--store", "source", "--json").Output()

@@ -87,6 +87,19 @@ func LeaseEnd(cert *x509.Certificate, key []byte) time.Time {
 	return time.Time{}
 }
 
+// LeasedUntil is when clients would stop sending messages, if a replica's certificate held its position's only leases.
+func (n *Network) LeasedUntil(position int, cert *x509.Certificate, now time.Time) (ends time.Time) {
+	editions := n.Since(n.RoundAt(now))
+	for i, e := range editions {
+		lease := LeaseEnd(cert, e.Positions[position-1].SigningKey)
+		ends = slices.MaxFunc([]time.Time{lease, n.leasesBegin(), n.Opens(e.From)}, time.Time.Compare)
+		if i+1 < len(editions) && ends.Before(n.Opens(editions[i+1].From)) {
+			break
+		}
+	}
+	return ends
+}
+
 func (l lease) covers(t time.Time) bool { return !t.Before(l.from) && !t.After(l.until) }
 
 // Leases is a list of verified leases. It is never changed in place.

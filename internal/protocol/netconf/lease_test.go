@@ -231,3 +231,44 @@ func TestADamagedFileOfLeasesGivesNoOtherLease(t *testing.T) {
 		}
 	}
 }
+
+// An operator is warned by this date, so it must be the one at which clients stop.
+func TestACertificateTellsWhenClientsStop(t *testing.T) {
+	rekey := func(l *lessors) { l.issuers[2].SigningKey = newSigningKey() }
+	editionIn := func(wait time.Duration) func(*lessors) {
+		return func(l *lessors) {
+			rekey(l)
+			d := l.net.Newest().Next(l.net.RoundAt(time.Now().Add(wait)), time.Now())
+			d.Positions[2].SigningKey = l.issuers[2].SigningKey
+			nt.Must(l.net.Adopt(nt.Must(nt.Sign(d, l.founders).Marshal())))
+		}
+	}
+
+	for name, change := range map[string]func(*lessors){
+		"ordinary renewals":          func(*lessors) {},
+		"an earlier release renews":  func(l *lessors) { l.issuers[2].SigningKey = nil },
+		"a new key with no edition":  rekey,
+		"an edition that is in time": editionIn(5 * oneDay),
+		"an edition that is late":    editionIn(8 * oneDay),
+	} {
+		for _, age := range []int{1, 10} {
+			bubble.Test(t, func(t *testing.T) {
+				l := newLessors()
+				l.renewFor(age)
+				change(l)
+				l.renewFor(2)
+
+				client := l.client(l.file())
+				ends := l.net.LeasedUntil(3, nt.Must(x509.ParseCertificate(l.chains[2][0])), time.Now())
+				for at := time.Now().Add(time.Hour); at.Before(ends.Add(oneDay)); at = at.Add(oneDay) {
+					if trusted := client.Trusted(l.net.RoundAt(at)); trusted != at.Before(ends) {
+						t.Errorf("%s, from day %d: %v after the date, the keys are trusted: %v", name, age, at.Sub(ends), trusted)
+					}
+				}
+				if ends.Before(time.Now()) && client.Trusted(l.open()) {
+					t.Errorf("%s, from day %d: the date has passed, and the keys are trusted", name, age)
+				}
+			})
+		}
+	}
+}

@@ -144,7 +144,7 @@ type Report struct {
 	Edition              int       `json:"edition"`
 	NewestEdition        int       `json:"newest_edition"`
 	ConfigurationExpires time.Time `json:"configuration_expires"`   // of the newest edition
-	Expires              time.Time `json:"expires"`                 // its certificate, or the issuer's if that is sooner
+	Expires              time.Time `json:"expires"`                 // its certificate, the issuer's or a replica's lease, whichever is first
 	Skew                 float64   `json:"skew_s"`                  // how far its clock is ahead of the position's
 	DiskHeadroom         *float64  `json:"disk_headroom,omitempty"` // see Headroom
 	Clients              int       `json:"clients,omitempty"`

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"net/http/pprof"
 	"net/netip"
+	"slices"
 	"sync"
 	"time"
 
@@ -34,6 +35,9 @@ func startMonitoring(ctx context.Context, cfg *config.Node, log *slog.Logger, ba
 		r.Format = mix.Format
 		chain, _ := netconf.Chain(*cfg.Certificate())
 		r.Expires = health.Expiry(chain)
+		if cfg.ID.Role == netconf.Replica && len(chain) > 0 { // without its lease, clients send no messages
+			r.Expires = slices.MinFunc([]time.Time{r.Expires, cfg.Net.LeasedUntil(cfg.ID.Position, chain[0], time.Now())}, time.Time.Compare)
+		}
 		reportFiles(r, cfg)
 		reportSigningKey(r, cfg)
 		reportWebSocket(r, cfg)

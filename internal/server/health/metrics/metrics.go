@@ -56,7 +56,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	send(gauge, "format", float64(r.Format), "The format of the rounds that this program can replay.")
 	send(gauge, "edition", float64(r.Edition), "The edition of the network configuration that is in force.")
 	send(gauge, "newest_edition", float64(r.NewestEdition), "The newest edition that the node has.")
-	send(gauge, "certificate_expiry_timestamp_seconds", float64(r.Expires.Unix()), "When the node's certificate, or its issuer's, expires.")
+	send(gauge, "certificate_expiry_timestamp_seconds", float64(r.Expires.Unix()), "When the node's certificate, its issuer's, or a replica's lease expires.")
 	send(gauge, "configuration_expiry_timestamp_seconds", float64(r.ConfigurationExpires.Unix()), "When the newest edition that the node has expires.")
 	send(gauge, "clock_skew_seconds", r.Skew, "How far the machine's clock is ahead of the position's.")
 	send(gauge, "period_seconds", r.Period, "The time between two rounds.")
