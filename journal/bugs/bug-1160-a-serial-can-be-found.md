@@ -16,3 +16,5 @@
 
 **Left.** Under overload, a client's turns still follow from its serial, and show a few bits of it in each cycle of eight rounds. So the same search works after an hour or more of overload, which an adversary can cause. A longer secret needs a new ticket, and so a new version of the protocol.
 `ticket.TestBugTurnsUnderOverloadShowNoSerial` is the expected failure.
+
+**Checked.** An independent tester, a model, read the change and its tests, and found nothing wrong. Clients of 358ee502 and new ones got their outcomes from upgraded gateways. It ran no crowd.

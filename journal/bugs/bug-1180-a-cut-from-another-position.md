@@ -22,3 +22,5 @@ We rejected watching the inbound connections. An idle one stays open for minutes
 **Cost.** Four small calls for each node in 15 s, at a fixed pace.
 
 **Limits.** A worker's own calls to another position are still judged only by its [tests of itself](../../internal/server/worker/vitals.go). Position 3's workers cannot ask position 1, to which they have no connection.
+
+**Checked.** An independent tester, a model, ran a rolling upgrade from 358ee502, killed each node of two positions in turn, stopped a whole position, paused one's workers, and added and drained a worker. This check made no healthy node unready, and held up no restart. `namesOnlyPeers` now allows only what the fix needs: a replica may name other positions' replicas, which are public.

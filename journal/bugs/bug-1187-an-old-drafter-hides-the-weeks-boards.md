@@ -13,3 +13,5 @@
 **Test.** The case "keeps only a day" of `netconf.TestASignerKeepsWhatStillMatters` demanded that such a draft be signed, and now demands its refusal.
 
 **Cost.** If an edition has ended within the week, an operator who has upgraded must draft the next.
+
+**Checked.** An independent tester, a model, reran the script on real programs, and the old program's draft was refused with advice that can be followed. The changed case of the test demands behaviour that was changed on purpose.

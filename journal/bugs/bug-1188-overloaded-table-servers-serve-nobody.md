@@ -13,3 +13,5 @@
 **Test.** `connlimit.TestALastingOverloadLeavesTheServedTimeToFinish`. Without the limit, 95 of its 1,000 clients are served in time, where 800 fit. In one run of the tester's script, 53% of the last 20 seconds' reads succeeded, and the alert was pending. `status` still says *well*.
 
 **Cost.** A burst that would have been served within 15 to 60 s is now refused in part, and those readers try again later.
+
+**Checked.** An independent tester, a model, read the change and its test, and found nothing wrong. Tables were read as usual without overload. It did not rerun the overload.

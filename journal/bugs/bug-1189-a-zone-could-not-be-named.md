@@ -13,3 +13,5 @@
 **Test.** `operator.TestAMachineThatIsAlreadyAWeaknessCanBeGivenItsZone`. The tester's script now passes for workers and for replicas.
 
 **Cost.** None.
+
+**Checked.** An independent tester, a model, read the change, and reran the script on real programs, which passed.

@@ -19,3 +19,5 @@ Until `revoke --old-issuers`, nodes take no renewal. That command lists every no
 
 **Cost.** The flood stops the position until the recovery. The thief could already do that, by revoking each node. A list that is exactly full has lost nothing, and `revoke` is still refused then, with the steps that empty it.
 A node of the fourth release refuses an overflowed list. The thief can still enrol keys of its own until the recovery, as with any stolen issuer.
+
+**Checked.** An independent tester, a model, read the change and its tests, and found nothing wrong. On real programs, it ran only the recovery without an overflow, which worked.

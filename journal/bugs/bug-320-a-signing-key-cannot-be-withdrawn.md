@@ -23,3 +23,5 @@ If no edition begins within 7 days of `rekey`, messages wait until one does.
 
 **Left.** The thief of an operator folder has the issuer, and can renew the lease until the issuer or the configuration expires. Whatever key renews leases unattended is on that machine. Only the root key is elsewhere, and using it every week would take it out of the safe.
 `netconf.TestBugTheThiefOfAnIssuerCannotRenewAStolenKeysLease` is the expected failure. A client whose clock is set back to before the lease's end can be shown old rounds, as with the configuration's expiry. Clients of earlier releases ask for no lease.
+
+**Checked.** An independent tester, a model, skipped days on real programs. The command, a desk, `cover`, the client package and a client behind a SOCKS proxy talked after an upgrade from 358ee502, and the site did in Chromium. The client package also did after renewals, `rekey`, new issuers and expired certificates. On loopback, a visit's first message came in the same round as before. A held tip was never called posted, and the cause was shown, but beside *sending* and an estimate of seconds. Operators were not warned, which is [bug 1260](bug-1260-a-missing-lease-warned-no-operator.md). A folder that is restored from before `rekey` renews only the old key's lease, so messages stopped after 7 days, until the newest edition was accepted. Marking and overload were judged only by reading: a client that starts during an overload waits up to 20 periods for its first fetch, with no warning.

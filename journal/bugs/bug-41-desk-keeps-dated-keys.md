@@ -44,3 +44,5 @@ That has two costs. Those two positions together can erase keys early on a devic
   The expected failure is `TestBugAWithheldBoardKeepsNoKeyToTheDaysOtherBoards`.
 
 **A fourth review** checked both arguments, and found no gap. A question to the user could confirm the date after a time spent switched off, but a desk runs unattended, and a wrong answer would erase keys for good.
+
+**Checked.** An independent tester, a model, read the use of the permits and its tests, and found nothing wrong. It did not try withheld keys or a wrong clock on real programs.

@@ -18,3 +18,5 @@ A repair that undoes half of a write also removes an opening's last trace, so it
 **Cost.** None for a command, whose one extra write has only moved. A messenger still writes the ancestry as it starts to run, even if it has already, because the tests of privacy compare its writes from then on.
 
 **The last case.** The refusal could still happen if the ancestry's write failed, the very next write succeeded, and the opening then ended. A write now fails if the ancestry before it does. `TestAnOldMirrorIsNoForkAfterAFailedWrite` has that case, which we saw fail. The fixture `failSyncs` now writes the ancestry first, so that its fault meets the same write as before.
+
+**Checked.** An independent tester, a model, read the last case's change, and found nothing wrong. It ran no failing disk. With `failSyncs` changed, the fault meets the same write as before, so those tests are no weaker.
