@@ -42,7 +42,8 @@ func (l *Ledger) addWitnessed(ctx context.Context, epoch uint64, all []saved, co
 		return nil, err
 	}
 
-	from := firstUnstored(l.cfg.Node.Net, epoch, w.noneFrom)
+	// A worker whose time was set back does not remember the later rounds that it stored.
+	from := max(settled, firstUnstored(l.cfg.Node.Net, epoch, w.noneFrom))
 	for round, commit := range w.commits {
 		contradicted := slices.ContainsFunc(all, func(s saved) bool { return s.contradicts(round, commit) })
 		if commit != nil && !contradicted {

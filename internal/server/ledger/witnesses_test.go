@@ -168,3 +168,22 @@ func TestWitnessesAreNotBelievedAgainstOthers(t *testing.T) {
 		}
 	}
 }
+
+// Rounds ran up to 40 while all the clocks were fast. They were set back to round 20, so the workers started afresh, and
+// the commits from then on were dropped as forged.
+func TestWitnessesDenyNoRoundThatADatabaseHasClosed(t *testing.T) {
+	n, _ := nt.Found()
+	afresh := &api.Testimony{NoneFrom: 21}
+	l := &Ledger{cfg: Config{Node: &config.Node{Net: n}, CallWorker: testify([]*api.Testimony{afresh, afresh, afresh})}}
+	all := []saved{{evidence: evidence{Last: closedRounds{Below: 41, Aborted: record.Spans{{25, 26}}}}}, {}, {}}
+
+	for _, epoch := range []uint64{30, 41, 50} {
+		aborts, err := l.addWitnessed(t.Context(), epoch, all, commitRecords{}, mergeAborts(all, epoch))
+		check(t, err)
+		for round := uint64(1); round < epoch; round++ {
+			if want := round == 25 || round >= 41; aborts.Has(round) != want {
+				t.Errorf("in a ledger from round %d, round %d is called aborted: %v", epoch, round, !want)
+			}
+		}
+	}
+}
