@@ -10,7 +10,7 @@ With the default `retention`, the same loses the boards that are over a day old.
 **Cause.** A gateway copies boards only from the workers. Since [bug 870](bug-870-a-weekend-loses-tips.md) it keeps them for longer than those do, and nothing repairs that part.
 
 **Fix.** A gateway that should keep a board, and cannot get it from the workers, reads it from the board's other keepers as any reader does (`mirror/peers.go`). It stores only pages that match the signed summary, and resumes at the first one that it lacks.
-It does so only in [the lull](../third-copies-and-witnesses.md#when) of each period, and is not ready until it has asked for them all, or three lulls in a row have brought nothing. A keeper that was down is asked again in the next period, and one that had no copy after 120. A gateway whose disk has been short of room in the last day fetches no board that it may remove.
+It does so in [the lull](../third-copies-and-witnesses.md#when) of each period, or [after a late round](bug-1241-late-rounds-keep-a-gateway-unready.md), and is not ready until it has asked for them all, or three lulls in a row have brought nothing. A keeper that was down is asked again in the next period, and one that had no copy after 120. A gateway whose disk has been short of room in the last day fetches no board that it may remove.
 
 **Tests.** `gateway.TestGatewaysThatLoseFilesInTurnKeepTheWeeksBoards` replaces the expected failure. `TestAGatewayRecoversOnlyTrueBoardsAndTriesAgain` and `TestABoardThatWasRemovedForRoomIsNotRecovered` check the limits.
 The first of those found a fault in a draft, which took a lull that ended before any answer for proof that nobody had the boards.

@@ -130,13 +130,14 @@ func (f *fixture) answer(ctx context.Context, at string, body []byte) []byte {
 		round, _ = strconv.ParseUint(parts[2], 10, 64)
 	}
 	var override func(string, uint64) ([]byte, bool)
-	f.change(func() { override = f.override })
+	var slower time.Duration
+	f.change(func() { override, slower = f.override, f.slower })
 	if override != nil {
 		if answer, handled := override(endpoint, round); handled {
 			return answer
 		}
 	}
-	commit := f.net.Deadline(round).Add(commitTime + f.slower)
+	commit := f.net.Deadline(round).Add(commitTime + slower)
 	logged := map[string]time.Time{"intake": f.net.Assign(round), "prefetch": commit.Add(-syncTime), "outcome": commit, "summary": commit}
 	for time.Now().Before(logged[endpoint]) {
 		httptrace.ContextClientTrace(ctx).Got1xxResponse(http.StatusProcessing, nil) // a heartbeat

@@ -69,7 +69,12 @@ func (a *archive) run(index int) {
 		cfg.DiskShortage = a.shortage
 		cfg.Recorder = a.recorders[index]
 		cfg.DialGateway = func(context.Context, string, string) (conn net.Conn, err error) {
-			if begins, ends := record.Lull(a.net, a.net.RoundAt(time.Now())); time.Now().Before(begins) || time.Now().After(ends) {
+			open := a.net.RoundAt(time.Now())
+			begins, ends := record.Lull(a.net, open)
+			if commit := a.net.Opens(open).Add(commitTime + a.slower); commit.After(ends) {
+				begins, ends = commit, a.net.Deadline(open)
+			}
+			if time.Now().Before(begins) || time.Now().After(ends) {
 				a.Error("a gateway dialled another outside the lull")
 			}
 			err = errors.New("connection refused")
@@ -148,6 +153,26 @@ func TestGatewaysThatLoseFilesInTurnKeepTheWeeksBoards(t *testing.T) {
 			a.wantBoards(1)
 		})
 	}
+}
+
+// Every round runs through the lull. That must neither stop a rolling restart, nor let it empty the next gateway too soon.
+func TestAGatewayRecoversItsBoardsWhileRoundsAreLate(t *testing.T) {
+	withArchive(t, func(a *archive) {
+		const latency = period * 3 / 5
+		a.change(func() {
+			a.slower = latency - commitTime
+			a.override = func(endpoint string, _ uint64) ([]byte, bool) {
+				last := a.net.RoundAt(time.Now().Add(-latency)) - 1
+				return nt.Must(json.Marshal(record.Commits{From: last, Below: last + 1, Rounds: []uint64{last}})), endpoint == "commits"
+			}
+		})
+		a.disks[1] = durable.Dir(a.TempDir())
+		a.run(0)
+		a.run(1)
+		time.Sleep(2 * period)
+		a.awaitReady(1)
+		a.wantBoards(1)
+	})
 }
 
 // A flippingConn changes the last byte of everything that it reads in one piece.

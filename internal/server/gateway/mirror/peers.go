@@ -21,7 +21,8 @@ import (
 
 // Gateways keep a board for longer than the workers do. So a keeper that lacks one which the workers cannot supply
 // reads it from the board's other keepers, as any reader would. It stores only what matches position 1's signed summary.
-// It does so only between a round's replies and the next one's uploads, when the links are idle.
+// It does so only between a round's replies and the next one's uploads, when the links are idle. If late rounds leave
+// no such time, a gateway that is not ready yet takes as long after every second round's replies.
 
 const (
 	// deniedRetryRounds is how often a board is asked for again if no keeper had it. They may have been recovering it too.
@@ -35,7 +36,7 @@ var errDenied = errors.New("the gateway does not have the board")
 // recovery is the state of that work. Only the mirror's loop uses it.
 type recovery struct {
 	due       map[uint64]uint64 // by round that has been asked for: the open round in which to ask again
-	passed    uint64            // the round that was open in the last pass
+	passed    uint64            // the round that was open in the last pass, or the one before the first chance of a pass
 	fruitless int               // how many passes in a row have stored nothing, counting one that is running
 	shortAt   time.Time         // when the disk was last short of room
 }
@@ -56,6 +57,10 @@ func (m *Mirror) recoverIfIdle(ctx context.Context) {
 
 	now := m.cfg.Relay.Now()
 	begins, ends := record.Lull(m.cfg.Net, open)
+	m.recovery.passed = cmp.Or(m.recovery.passed, open-1)
+	if m.Recovering() && open > m.recovery.passed+1 && !now.Before(ends) {
+		ends = now.Add(min(ends.Sub(begins), m.cfg.Net.Deadline(open).Sub(now)))
+	}
 	_, mixing := m.cfg.Rounds.Followed(open - 1)
 	if now.Before(begins) || !now.Before(ends) || (mixing && !list.HasStalled(open)) {
 		return
