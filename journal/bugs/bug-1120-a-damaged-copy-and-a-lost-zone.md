@@ -16,3 +16,5 @@
 `sim.TestBugAReplyOutlastsTwoFaultsJustAfterItsCommit` is expected to fail.
 
 **Cost.** Position 1's workers need half as much disk again. The report of a loss waits while the third worker is down.
+
+**Verdict.** An independent tester, a model, saw three copies of every table on real processes, and drained and removed a worker without a loss. It did not stage the two faults, or fill a disk. Half as much again holds only for equal zones: a worker that is alone in one of three zones stores every shard, which was twice its earlier share among four workers, and is computed to be three times among six. `doctor` allows for that, but for 18% too little if four zones have 4, 2, 1 and 1 workers. Third copies stop only when uploads are refused too, and none is removed for room, so a disk that was just large enough for 358ee502 can fill in a long flood.

@@ -14,3 +14,5 @@ In a position of three machines that takes a third machine which was cut off, an
 **Tests.** `ledger.TestACommitOutlastsALostZoneAndAnOldDisk`, `TestWitnessesNeverDenyACommit` (generated histories), `TestWitnessesAreNotBelievedAgainstOthers`, `sim.TestEveryWorkerIsAWitnessOfTheCommits`, and on real processes `e2e.TestANewLedgerLearnsFromTheWorkersWhatNoReplicaKnows`.
 
 **Cost.** Each worker syncs one small file a round. A new ledger of position 1 answers nothing until workers in two zones have answered it, and waits for a silent one until about 3.5 periods before its first deadline.
+
+**Verdict.** An independent tester, a model, replaced the ledger on real processes after two and three lost disks, after a power cut, with `--stolen`, with the workers of 358ee502, and after two machines of three were lost. Rounds resumed each time, and every claim and board of a committed round was right. While a listed worker is dead, the new ledger waits until its first round is near, and `status` meanwhile says to bring back the replicas. A lost zone with an old disk was tried only by the tests.

@@ -26,3 +26,5 @@ One database is enough, because closing a round is final. A round is left out if
 `ledger.TestBugAnOpenRoundIsCalledAbortedAfterTheWorkersRestart` is expected to fail.
 
 **Cost.** The file `evidence1` has one more optional field. If the only surviving folder was tampered with and nobody noticed, it can now make a round whose commit is gone *aborted*, just as it could already forge a commit.
+
+**Verdict.** An independent tester, a model, replaced the ledger on real processes while the workers ran. The round that was being mixed was *expired*, and the later ones *aborted*. With the workers of 358ee502, after their restart, or with `--stolen`, all were *expired*. After fast clocks had been set, committed rounds were called *aborted*, which is [bug 1240](bug-1240-aborted-after-the-clocks-are-set-back.md) and is fixed.

@@ -17,3 +17,5 @@ A replica that joins a new ledger without having been given the command makes th
 **Tests.** `ledger.TestOneSlowClockDropsNoCommitAtAReplacement`, `TestSlowClocksAreNoticedBeforeAReplacement` and `TestAReplicaThatWasNotToldDropsNoCommitUnderASlowClock`. `e2e.TestANewLedgerLearnsFromTheWorkersWhatNoReplicaKnows` runs the command.
 
 **Cost.** The file `evidence1` has one more optional field. Upgrade all of a position's replicas before replacing its ledger, because an earlier release that leads the import does not make the cut.
+
+**Verdict.** An independent tester, a model, ran the command on real processes after all the clocks had been set back. It refused until `--clock-is-right` was given, which the remedy for fast clocks therefore needs too, and the dropped rounds then showed [bug 1240](bug-1240-aborted-after-the-clocks-are-set-back.md). A replica that was not given the command was tried only by its test.

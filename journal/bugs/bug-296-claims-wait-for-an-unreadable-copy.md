@@ -15,3 +15,5 @@ A limit between that test's 28 commits and this one's 35 would pass both, and wo
 **What ends the wait.** The round lapses, the disk recovers, or the operator deletes the file that the log names, as the runbook for DeaddropDataLost says.
 
 **Tests.** `sim.TestAClaimEndsIfNeitherHoldersCopyCanBeRead` stages the faults that were found. `sim.TestBugAClaimEndsIfTheLastCopyCannotBeRead` also empties the third disk, and is expected to fail.
+
+**Verdict.** An independent tester, a model, repeated the new simulated test 21 times, and it passed. It did not try read errors on real processes.

@@ -16,3 +16,5 @@ An operator ends it by giving the gateway a new machine with an empty data folde
 The [signed loss](bug-315-what-clients-still-believe.md) of replies would do no better. It says only that the ledger has forgotten the round, and a gateway serves a stored board without the ledger.
 
 **Tests.** `fetch.TestBugADeadGatewayHoldsUpNoRoundOfALostLedger` is an expected failure. It shows the reader's half.
+
+**Verdict.** An independent tester, a model, read the boards in order across seven replacements on real processes, and got every knock. All the gateways ran, so a dead one was not tried.

@@ -38,3 +38,5 @@ Counting only the editions that have begun was at first rejected. A node judged 
 **Fix.** An edition counts once it has begun by either the node's own clock or the time that the replicas have agreed. Both would have to be slow to hide a copy. Workers that an edition adds are judged in the same way, where only the node's own clock counted before.
 
 **Test.** `entry.TestASpareWorkerIsNoSourceUntilItsReturnBegins` was the expected failure, and now also checks each slow clock.
+
+**Verdict.** An independent tester, a model, drained a worker on real processes until `status` said that it may be switched off, and removed it, at no cost to any client. It read the rule for a worker that is to return, and repeated its test, but staged no loss.

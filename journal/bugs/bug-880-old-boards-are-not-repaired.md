@@ -17,3 +17,5 @@ The first of those found a fault in a draft, which took a lull that ended before
 
 **Cost.** Nothing while no board is missing. A gateway with an empty disk is ready later: at the default `board_mbit`, a lull of 3 s carries at most 640 calm boards. That figure is computed, and a whole week has not been run.
 A gateway must be able to reach the others' public TCP ports. When gateways are replaced, the old ones must stay listed until the new ones are ready in the edition in which they serve.
+
+**Verdict.** An independent tester, a model, emptied three gateways in turn on real processes, each when the last was ready, and then read every knock. It found [bug 1241](bug-1241-late-rounds-keep-a-gateway-unready.md). A gateway now also stays unready until it has all that the workers can give, which after an empty disk may exceed the five minutes that `deploy/position` waits. A week of boards was not tried.
