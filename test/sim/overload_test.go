@@ -58,7 +58,7 @@ func TestBugLinksCarryWhatFitsInAnOverload(t *testing.T) {
 }
 
 // testOverload applies a shortage to every gateway's machine. A load of 10 misses the targets widely in every run.
-// A load of 3 must keep those on time. It meets the one on the share in about one run of five, so that is only logged.
+// A load of 3 must keep those on time. It meets the one on the share in about one run of five, so it has a lower limit.
 func testOverload(t *testing.T, usualLoads string, shortage func(c *crowd, load float64) fault) {
 	eachLoad(t, usualLoads, func(t *testing.T, load float64) {
 		c := newShortCrowd()
@@ -94,7 +94,17 @@ func testOverload(t *testing.T, usualLoads string, shortage func(c *crowd, load 
 		if slices.ContainsFunc(rounds, figures.keepsClientsWaiting) {
 			t.Error("a round aborted, or kept a reply for over two periods, or an outcome for over four")
 		}
+		if share := meanShare(rounds[3:]); share < 1.0/3/load {
+			t.Errorf("from the fourth round on, %.0f%% got in, which is under a third of what fits", 100*share)
+		}
 	})
+}
+
+func meanShare(rounds []figures) (mean float64) {
+	for _, f := range rounds {
+		mean += f.share() / float64(len(rounds))
+	}
+	return mean
 }
 
 // eachLoad runs a test for each of its usual loads, or for those of the flag.
