@@ -63,3 +63,21 @@ We considered sealing claims with the ticket that *accepted* brings. That would 
 - **A jam in front of the machine** drops all kinds alike, so [bug 793](bugs/bug-793-replies-wait-for-a-jammed-tunnel.md) is as it was: 5.8 to 6.3 periods in 15 runs. Its packets are newcomers' handshakes.
 - **A flood in the client's own prefix** sends claims that nothing tells from the client's, so no order of service helps.
 - **Clients return in nine to twelve rounds** after the crowd has left. The share takes most of those to rise.
+
+## An independent check
+
+An independent tester, a model, ran the clients and servers of 358ee502 and of 05ae1f83 in all four pairs, once each. No run had a violation.
+
+In the first workload, 10,000 clients lost 5% of their datagrams, and 25% in two rounds, and one gateway was killed and another paused. Every pair took at least 99.5% of the clients in each round.
+In the second, `overload-gateways` had a third of its need for three rounds, and 2% loss.
+
+| clients | servers | 99.9% of the replies in the worst round, s | in, in the three rounds, % |
+|---|---|--:|---|
+| old | old | 86 | 26, 4.9, 3.4 |
+| new | old | 85 | 29, 6.2, 4.7 |
+| old | new | 74 | 21, 1.1, 1.0 |
+| new | new | 23 | 20, 1.3, 0.9 |
+
+So the cost in goodput comes with the new servers, and most of the gain only with the new clients too. The slowest reply of the last row took 74 s, which is over two periods.
+
+At a load of 3, `TestBugGatewaysCarryWhatFitsInAnOverload` passed with a controller that let in only 7% of the clients. It now demands 11% from the fourth round on, and 27 runs had at least 19%.

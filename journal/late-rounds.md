@@ -81,3 +81,28 @@ Four runs that narrowed the links between positions with the test bed's proxies 
 ## Tests that were replaced
 
 `TestNeitherAFloodNorAShortFaultSlowsIntake` let two rounds in a row abort with nobody shed, which rules out saving the third. It now has one abort, and two late rounds. The model of that file also tells the controller of overdue rounds.
+
+## An independent check
+
+An independent tester, a model, compared a779d670 with 05ae1f83 on the scale model, side by side on 32 cores.
+
+**At a third of position 1's links, the violations are outcomes that had not come when the run ended.** The shortage lasted to the end, the ledger stalled, and no round committed.
+
+| kind | before, in three runs | now, in three runs |
+|---|---|---|
+| never told | 4,156, 37,178, 31,686 | 26,340, 41,464, 39,339 |
+| no outcome | 0, 13, 0 | 24, 706, 1,026 |
+| unconfirmed | 0, 8,569, 0 | 0, 0, 5,925 |
+| nothing checked | 1 in each | 1 in each |
+
+Two of the old runs had a lag of 3.1 s. More accepted clients now went without an outcome, and we did not find out why.
+In eight more runs, four of each version, links of 0.33 or 0.4 of the need were repaired after 105 to 225 s. None had a violation, so everybody was told. Seven had a lag of 7 to 15 s, probably because keys came late, so their times do not count.
+
+| workload | runs of each | worst round's latency before, and now | processor time a round before, and now |
+|---|--:|---|---|
+| `calm` | 2 | 11.4 and 12.0 s; 11.2 and 11.4 s | 41.2 and 46.0 s; 40.7 and 46.2 s |
+| `zone-loss` | 2 | 13.6 s in both; 13.6 and 13.9 s | 27.7 and 28.5 s; 28.4 and 28.6 s |
+
+None had a violation, and the new code took every client in every round. One more pair of `calm` was void, with a lag of 4 s.
+
+`TestNeitherAFloodNorAShortFaultSlowsIntake` is weaker on purpose, since two aborts in a row now shed clients unless a position is down.

@@ -13,3 +13,5 @@
 **What is left.** With 10,000,000 clients on busy hosts, [most runs still collapsed](../reference-cluster.md#how-a-run-collapses-now). Either one machine of position 1 lost a third of its cores for a whole intake, or a round's outcomes were so late that they ran into the next intake. No test in CI shows those cases.
 
 A round that is overdue after an abort, or after its logs fell behind, now [cuts the share before the next intake](../late-rounds.md). `sim.TestLateCommitsEndInAnOverload` shows that for rounds that commit late. It has not run on real machines, and the simulator never showed the lasting collapse.
+
+**Verdict.** An independent tester, a model, found [no cost](../late-rounds.md#an-independent-check) in the scale workloads `calm` and `zone-loss`. It ran neither thirty machines nor slow hosts, so it cannot say whether the collapse is gone.

@@ -13,3 +13,5 @@
 **Tests.** `replica.TestTheCrowdCountsNoOnionTwice`.
 
 **Cost.** In a round in which a log fails during the intake, its shard is split between logs, and the count is too low by the smaller parts. A source may then be warned needlessly. An exact count would need a call to every shard's worker in each round.
+
+**Verdict.** An independent tester, a model, read `countUploads` and found no way for it to count too many. It did not repeat the run with a slow disk.

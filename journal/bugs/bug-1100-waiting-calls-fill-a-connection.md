@@ -16,3 +16,5 @@ In the tester's script, 90.1% of the clients got in before the fix. With it all 
 The attacker in `rpc.TestAnotherPositionsOpenCallsAreLimited` now names another round in each call, so that it still opens as many.
 
 **Cost.** At most 512 calls of one kind are open on a connection, where 1,024 were.
+
+**Verdict.** An independent tester, a model, read the changed test of `rpc`, and found that it still demands the same limit on open calls. Its runs of the scale model showed no cost, but it did not try 93 shards.

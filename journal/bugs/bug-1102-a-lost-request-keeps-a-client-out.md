@@ -9,3 +9,5 @@
 **Test.** `core.TestALostRequestDelaysAClientsReturnByOneRound`. Without the fix, the last client is back six rounds later than with no loss.
 
 **Cost.** One more request from each client whose gateway falls silent in an overload. The share itself still takes [several rounds](../claims-apart.md#what-still-stands-in-the-way) to rise.
+
+**Verdict.** An independent tester, a model, saw old and new clients return at the same pace after an overload with 2% loss: 83% and 84% were in five rounds after its end. That run ended before the last clients were back, so it neither shows nor refutes the gain.

@@ -29,3 +29,5 @@ So few uploads now also count for late logs. [The journal](../late-rounds.md) ha
 **Cost.** Faults that abort a round and keep the next from committing in 0.45 periods now shed half of the clients, unless a position is found down. They take some rounds to return.
 
 **What is left.** On the scale model, narrow links to position 2 go on aborting rounds after most clients have been shed. The workers fetch each piece several times, and [what they have given up stays in the send queues](../late-rounds.md#what-stands-in-the-way). No test in CI shows that.
+
+**Verdict.** An independent tester, a model, found nobody shed in the scale workloads `calm` and `zone-loss`, and [only missing outcomes](../late-rounds.md#an-independent-check) at a third of position 1's links. Those links stall the ledger as they did before. It did not narrow the links to position 2.

@@ -23,3 +23,5 @@ If only the workers' links between two positions were cut, every check passed an
 **Tests.** `replica.TestACutBetweenTwoPositionsWorkersShedsNobody` was the expected failure. Its workers now answer with their tests' results, and it has all five directions in which workers call. `TestAnOverloadIsNotTakenForAnOutage` has a case whose tests are only overdue. `sim.TestACutBetweenWorkersDoesNotEndInAnOverload` has the real workers.
 
 **Cost.** A link so narrow that 10 KB takes over 2.5 s for 5 s in a row counts as cut. Until a position's replicas are upgraded, they miss a cut as before.
+
+**Verdict.** An independent tester, a model, aborted one or two rounds of 10,000 clients on real processes: by cutting position 1 from 2, or 2 from 3, and by pausing position 3, or position 2's workers. Everybody got in afterwards, in one run each, as with a779d670. It did not try a longer outage, a cut of only the workers' links, or an outage of only some workers.
