@@ -48,7 +48,7 @@ Several pages also say what the fix leaves. The manual lists the [open ones](../
 | 40 | [`wipe --yes` could destroy nothing](bug-40-wipe.md) | fixed |
 | 41 | [A corrupt position 1 could make a desk keep its dated keys](bug-41-desk-keeps-dated-keys.md) | **open in part** |
 | 42 | [A page that had stopped kept wiped and expired messages, and could not be locked](bug-42-stopped-page-keeps-messages.md) | fixed |
-| 43 | [Disappearing messages stayed in the store while the clock was in doubt](bug-43-messages-kept-in-doubt.md) | fixed, except for a case that has no fix |
+| 43 | [Disappearing messages stayed in the store while the clock was in doubt](bug-43-messages-kept-in-doubt.md) | **open in part** |
 | 44 | [A new backup held messages that had disappeared](bug-44-backup-holds-expired-messages.md) | fixed |
 | 44 | [The list showed a disappearing message without starting its lifetime](bug-44-list-shows-disappearing-messages.md) | fixed |
 | 45 | [A corrupt position 1 could nearly triple the knocks of a tip](bug-45-uncounted-boxes.md) | fixed |
@@ -302,7 +302,7 @@ Several pages also say what the fix leaves. The manual lists the [open ones](../
 | 293 | [A lossy WebP lost contrast](bug-293-webp-lost-contrast.md) | fixed |
 | 294 | [A sound JPEG was called damaged](bug-294-sound-jpeg-was-called-damaged.md) | fixed |
 | 295 | [A node that started with a fast clock stayed unready after that was corrected](bug-295-a-fast-clock-at-the-start-keeps-a-node-unready.md) | fixed |
-| 296 | [Claims wait while the last copy of their replies gives read errors](bug-296-claims-wait-for-an-unreadable-copy.md) | **open** |
+| 296 | [Claims wait while the last copy of their replies gives read errors](bug-296-claims-wait-for-an-unreadable-copy.md) | **open in part** |
 | 297 | [A coloured cover made white text on other pages count as visible](bug-297-cover-page-colour.md) | fixed |
 | 298 | [A shape covered text that it was not thought to reach](bug-298-shape-covered-more.md) | fixed |
 | 299 | [Lines that a fixed height cut off were sent](bug-299-cut-off-lines-were-sent.md) | fixed |
@@ -315,7 +315,7 @@ Several pages also say what the fix leaves. The manual lists the [open ones](../
 | 306 | [Clause letters of other alphabets became digits](bug-306-clause-letters-became-digits.md) | fixed |
 | 307 | [The bench counted a `slow` fault that did nothing](bug-307-a-slow-fault-that-did-nothing.md) | fixed |
 | 308 | [A power cut brought back an operator's lock file](bug-308-a-lock-file-came-back.md) | fixed |
-| 309 | [Full disks make gateways refuse uploads as *full*](bug-309-full-disks-refuse-as-full.md) | **open in part** |
+| 309 | [Full disks make gateways refuse uploads as *full*](bug-309-full-disks-refuse-as-full.md) | fixed |
 | 310 | [Digits above each other in a PDF were joined](bug-310-stacked-digits-were-joined.md) | fixed |
 | 311 | [Narrow links made position 1 collapse](bug-311-narrow-links-collapse-position-1.md) | **open in part** |
 | 312 | [Many shards for each worker made rounds abort](bug-312-many-shards-block-their-workers.md) | fixed |
@@ -325,8 +325,8 @@ Several pages also say what the fix leaves. The manual lists the [open ones](../
 | 316 | [Silent gateways in a row cost TLS clients rounds](bug-316-silent-gateways-in-a-row.md) | fixed |
 | 317 | [Spare answers kept a round's secret and its cells](bug-317-spare-answers-are-not-erased.md) | fixed |
 | 318 | [Nodes dialled a revoked peer without a pause](bug-318-revoked-peers-are-dialled-without-pause.md) | fixed |
-| 319 | [An issuer's thief can displace revocations](bug-319-a-thief-fills-the-revocations.md) | **open** |
-| 320 | [An operator cannot withdraw a stolen signing key alone](bug-320-a-signing-key-cannot-be-withdrawn.md) | **open** |
+| 319 | [An issuer's thief can displace revocations](bug-319-a-thief-fills-the-revocations.md) | fixed |
+| 320 | [An operator cannot withdraw a stolen signing key alone](bug-320-a-signing-key-cannot-be-withdrawn.md) | **open in part** |
 | 321 | [One stolen gateway has every gateway's ticket key](bug-321-gateways-share-a-ticket-key.md) | **open** |
 | 322 | [A small flood can displace a failed gateway's clients](bug-322-a-flood-can-name-a-shard.md) | **open** |
 | 323 | [One address can keep four of a gateway's cores busy](bug-323-a-flood-of-hellos.md) | **open in part** |
@@ -342,7 +342,7 @@ Several pages also say what the fix leaves. The manual lists the [open ones](../
 | 334 | [1,000 unpaid knocks kept a paid request out of the inbox](bug-334-unpaid-knocks-fill-the-inbox.md) | fixed |
 | 335 | [With a cut link, `status` promised to survive any machine](bug-335-a-cut-link-is-not-counted.md) | **open in part** |
 | 336 | [With every gateway dead, nothing paged](bug-336-no-gateway-and-no-page.md) | fixed |
-| 337 | [After `ledger replace`, a dead gateway holds up readers of boards](bug-337-a-dead-gateway-holds-up-boards.md) | **open** |
+| 337 | [After `ledger replace`, a dead gateway holds up readers of boards](bug-337-a-dead-gateway-holds-up-boards.md) | **open in part** |
 | 338 | [DeaddropTableDown missed table servers that were cut off](bug-338-wrong-alerts-of-the-table.md) | fixed |
 | 339 | [`ledger replace` as root left replicas that could not start](bug-339-a-ledger-that-belongs-to-root.md) | fixed |
 | 340 | [A replica with a damaged key file was ready](bug-340-ready-with-a-damaged-key-file.md) | fixed |
@@ -387,7 +387,7 @@ Several pages also say what the fix leaves. The manual lists the [open ones](../
 | 380 | [After a stall, requests for keys kept a narrow link full](bug-380-requests-for-keys-keep-a-link-full.md) | fixed |
 | 381 | [A loss was proved for the wrong shard](bug-381-a-loss-proved-for-the-wrong-shard.md) | fixed |
 | 382 | [Lapsed files were reported as lost](bug-382-lapsed-files-reported-as-lost.md) | fixed |
-| 383 | [A spare worker that was switched off hid a loss](bug-383-a-spare-worker-hides-a-loss.md) | **open in part** |
+| 383 | [A spare worker that was switched off hid a loss](bug-383-a-spare-worker-hides-a-loss.md) | fixed |
 | 384 | [A worker with a hung disk leaked threads](bug-384-a-hung-disk-leaks-threads.md) | fixed |
 | 385 | [A failed sync left a hole in a replica's log, and a commit was later called aborted](bug-385-a-failed-sync-leaves-a-hole-in-the-log.md) | fixed |
 | 386 | [A desk said that a source which read its answers had not come back](bug-386-a-desk-misses-a-source-that-reads.md) | fixed |
@@ -405,7 +405,7 @@ Several pages also say what the fix leaves. The manual lists the [open ones](../
 | 398 | [Reconnecting a conversation that was parked by hand brought the source to its mailbox](bug-398-a-reconnection-leaves-its-parking.md) | fixed |
 | 399 | [A desk tried only once to finish changing its spool's key](bug-399-the-spools-key-is-tried-once.md) | fixed |
 | 400 | [A folder that was put back could erase the keys of a renewal that its desk had taken](bug-400-a-cancelled-renewal-in-a-folder-put-back.md) | fixed |
-| 401 | [Some narrow links abort every round, and nobody is shed](bug-401-narrow-links-that-shed-nobody.md) | **open** |
+| 401 | [Some narrow links abort every round, and nobody is shed](bug-401-narrow-links-that-shed-nobody.md) | **open in part** |
 | 402 | [A zone's failure could make boards unreadable](bug-402-both-homes-in-one-zone.md) | fixed |
 | 403 | [A source was advised to post a receipt that ended its conversation](bug-403-a-receipt-ends-a-recovery.md) | fixed |
 | 404 | [The test of a closing tab failed on a starved machine](bug-404-a-closing-tab-is-killed.md) | fixed |
@@ -454,7 +454,7 @@ Several pages also say what the fix leaves. The manual lists the [open ones](../
 | 495 | [The test bed's share left out the clients that could not send](bug-495-share-leaves-out-silent-clients.md) | fixed |
 | 500 | [A replica left every worker that was upgraded before it off the roster](bug-500-upgraded-workers-miss-the-roster.md) | fixed |
 | 501 | [A new board could wait for two old boards that stall](bug-501-a-new-board-waits-for-two-old-ones.md) | fixed |
-| 502 | [An older file of a store can be taken for another copy's](bug-502-an-old-file-is-taken-for-another-copys.md) | **open** |
+| 502 | [An older file of a store can be taken for another copy's](bug-502-an-old-file-is-taken-for-another-copys.md) | fixed |
 | 503 | [A gateway could keep a client dialling without a pause](bug-503-a-welcome-that-says-accepted.md) | fixed |
 | 504 | [A stop just after a knock was composed spent the budget for it](bug-504-a-discarded-knock-is-counted.md) | fixed |
 | 520 | [A starved gateway sent denials without proofs before it had found its overload](bug-520-denials-before-an-overload-is-found.md) | fixed |
@@ -488,16 +488,16 @@ Several pages also say what the fix leaves. The manual lists the [open ones](../
 | 835 | [A small network took seven rounds to let everybody back after an overload](bug-835-a-starved-small-gateway-remembers-a-jam.md) | fixed |
 | 836 | [The audit's paused nodes died when its shell ended](bug-836-the-audit-dies-with-its-shell.md) | fixed |
 | 837 | [Tests with short rounds failed while the disk stalled for minutes](bug-837-the-disk-stalls-for-minutes.md) | **open in part** |
-| 838 | [A message is not shown if it draws the ID of an earlier one](bug-838-a-records-id-collides.md) | **open** |
+| 838 | [A message is not shown if it draws the ID of an earlier one](bug-838-a-records-id-collides.md) | **open in part** |
 | 839 | [Under torsocks, deaddrop connected directly](bug-839-torsocks-is-bypassed.md) | fixed |
 | 840 | [The manual's nginx block logged clients' addresses](bug-840-the-proxys-error-log-names-clients.md) | fixed |
 | 841 | [`position install --new-network` started no ledger on a freshly formatted disk](bug-841-no-ledger-on-a-fresh-disk.md) | fixed |
-| 842 | [An outage of most of another position's workers shed clients](bug-842-an-outage-of-most-workers-sheds-clients.md) | **open in part** |
+| 842 | [An outage of most of another position's workers shed clients](bug-842-an-outage-of-most-workers-sheds-clients.md) | fixed |
 | 843 | [A gateway with a fast clock told its clients no crowd](bug-843-a-fast-clock-hides-the-crowd.md) | fixed |
 | 844 | [Two workers on one machine counted as two zones](bug-844-two-workers-on-one-machine.md) | fixed |
 | 845 | [A replaced gateway was ready, and had no WebSocket](bug-845-a-ready-gateway-without-its-websocket.md) | fixed |
 | 846 | [Nobody was paged when the gateways' ports were closed to clients](bug-846-closed-ports-page-nobody.md) | **open in part** |
-| 847 | [`doctor` passes a disk that has too little room for all of its nodes](bug-847-doctor-passes-a-shared-disk.md) | **open** |
+| 847 | [`doctor` passes a disk that has too little room for all of its nodes](bug-847-doctor-passes-a-shared-disk.md) | fixed |
 | 848 | [The runbook's firewall dropped every upload by datagram](bug-848-the-runbooks-firewall-drops-uploads.md) | fixed |
 | 849 | [A test of forgotten editions no longer forgot any](bug-849-a-test-outlived-too-few-editions.md) | fixed |
 | 850 | [Text that followed a renewal by post went under the old keys](bug-850-text-after-a-renewal-used-the-old-keys.md) | fixed |
@@ -518,7 +518,7 @@ Several pages also say what the fix leaves. The manual lists the [open ones](../
 | 877 | [Boards that were gone kept a returning desk from its tips for hours](bug-877-gone-boards-starved-a-returning-desk.md) | fixed |
 | 878 | [A large network could draft no edition for up to a week](bug-878-a-week-of-editions-was-too-large.md) | fixed |
 | 879 | [Gateways that an edition added made readers skip boards](bug-879-added-gateways-hid-boards.md) | fixed |
-| 880 | [Gateways that lose their disks in turn lose the boards that the workers no longer have](bug-880-old-boards-are-not-repaired.md) | **open** |
+| 880 | [Gateways that lose their disks in turn lose the boards that the workers no longer have](bug-880-old-boards-are-not-repaired.md) | fixed |
 | 881 | [A gateway's old boards could make the worker beside it refuse uploads](bug-881-old-boards-could-fill-a-workers-disk.md) | fixed |
 | 890 | [A block's pilots showed which locators had rows](bug-890-pilots-show-a-source.md) | fixed |
 | 891 | [Whoever has a conversation with a desk can test a seized locator](bug-891-another-source-can-test-a-locator.md) | **open** |
@@ -555,16 +555,16 @@ Several pages also say what the fix leaves. The manual lists the [open ones](../
 | 937 | [A name under a navy, red or grey marker was legible in a scan](bug-937-print-under-a-coloured-marker.md) | fixed |
 | 938 | [A printer's tracking dots arrived from a JPEG or a cropped scan](bug-938-tracking-dots-in-a-jpeg.md) | fixed |
 | 939 | [A dark photograph in a scanned page was sent as a black rectangle](bug-939-dark-photograph-turns-black.md) | fixed |
-| 940 | [Print that shows through correction tape or a light marker is sent](bug-940-print-under-correction-tape.md) | fixed for faint print |
+| 940 | [Print that shows through correction tape or a light marker is sent](bug-940-print-under-correction-tape.md) | fixed |
 | 950 | [A restricted source that came back after a removal was shown to every journalist](bug-950-a-restriction-ends-with-its-conversation.md) | fixed |
 | 951 | [A journalist could hide or remove what was in a colleague's care](bug-951-an-assignment-is-bypassed.md) | fixed |
 | 952 | [The desk's page lifted a restriction, or gave a conversation away, unasked](bug-952-the-page-changes-who-has-a-conversation.md) | fixed |
 | 953 | [The activity log counted saves and backups that never happened](bug-953-the-activity-log-counts-what-nobody-did.md) | fixed |
 | 954 | [`deaddrop status` changed a store's folder after a crash](bug-954-status-tidies-the-folder.md) | fixed |
 | 955 | [A thread left out a message without saying so, and a journalist could pass for the owner](bug-955-a-desk-misleads-its-journalists.md) | fixed |
-| 956 | [A restricted source that reconnected twice was shown to every journalist](bug-956-a-reconnection-skips-a-link.md) | **open in part** |
+| 956 | [A restricted source that reconnected twice was shown to every journalist](bug-956-a-reconnection-skips-a-link.md) | fixed |
 | 957 | [A declined reconnection came back, and kept a reader who was then taken off](bug-957-a-declined-reconnection-stops-following.md) | fixed |
-| 958 | [A restriction on a reconnection does not cover the next one from the same conversation](bug-958-a-second-reconnection-is-unrestricted.md) | **open** |
+| 958 | [A restriction on a reconnection does not cover the next one from the same conversation](bug-958-a-second-reconnection-is-unrestricted.md) | fixed |
 | 970 | [A desk skipped a post that followed a renewal, and the source was not told](bug-970-a-post-after-a-late-renewal-was-skipped.md) | fixed |
 | 971 | [A desk that started with an old date never read a board again](bug-971-an-old-date-stopped-a-desk-for-years.md) | fixed |
 | 972 | [A desk's answers stopped for as long as its clock had been ahead](bug-972-a-corrected-clock-stopped-a-desks-answers.md) | fixed |
@@ -580,3 +580,32 @@ Several pages also say what the fix leaves. The manual lists the [open ones](../
 | 1052 | [A standing queue slows the outcomes](bug-1052-a-standing-queue-slows-the-outcomes.md) | fixed |
 | 1060 | [A test replied before the page knew of a taken line](bug-1060-a-test-replied-before-the-page-knew-of-a-taken-line.md) | fixed |
 | 1070 | [A few briefly slow machines collapse a wide network](bug-1070-briefly-slow-machines-collapse-a-wide-network.md) | **open in part** |
+| 1080 | [One slow worker inflated the crowd](bug-1080-a-slow-worker-inflates-the-crowd.md) | fixed |
+| 1100 | [With many shards, waiting calls kept uploads from being confirmed](bug-1100-waiting-calls-fill-a-connection.md) | fixed |
+| 1101 | [In a surge, accepted onions' claims waited behind the crowd's](bug-1101-accepted-claims-wait-behind-a-crowd.md) | fixed |
+| 1102 | [One lost datagram kept a shed client out for six more rounds](bug-1102-a-lost-request-keeps-a-client-out.md) | fixed |
+| 1120 | [A damaged copy and a lost zone lose replies](bug-1120-a-damaged-copy-and-a-lost-zone.md) | **open in part** |
+| 1121 | [A lost zone and one old disk lose commits](bug-1121-a-lost-zone-and-an-old-disk.md) | **open in part** |
+| 1140 | [A listed desk that was put back by hand published cancelled answers, and told nobody](bug-1140-a-listed-desk-that-is-put-back.md) | **open in part** |
+| 1141 | [A short message overtakes a long one or a file](bug-1141-a-short-message-overtakes.md) | **open** |
+| 1142 | [Two running copies of a store used a one-time key twice](bug-1142-two-copies-use-one-key-twice.md) | **open in part** |
+| 1160 | [An observer can find a ticket's serial, and link a client's addresses](bug-1160-a-serial-can-be-found.md) | **open in part** |
+| 1180 | [`status` and `/readyz` missed a cut from another position](bug-1180-a-cut-from-another-position.md) | fixed |
+| 1181 | [`doctor` and `operator size` promised too much](bug-1181-disks-sized-without-spares.md) | fixed |
+| 1182 | [An operator could not sign an edition that left its part unchanged](bug-1182-an-unchanged-part-is-refused.md) | fixed |
+| 1183 | [The WebSocket port refused some proxies' and browsers' requests](bug-1183-proxies-and-cookies-at-the-websocket-port.md) | fixed |
+| 1184 | [A short flood during the probe takes a machine out of the rounds](bug-1184-a-short-flood-removes-a-machine.md) | **open** |
+| 1185 | [Any web page can flood the WebSocket port through its visitors](bug-1185-a-web-page-can-flood-the-websocket-port.md) | **open** |
+| 1186 | [`status` does not name a worker that stalls for under half a second at a time](bug-1186-a-stalling-worker-is-not-named.md) | **open** |
+| 1187 | [An edition that an old program had drafted made the week's boards unreadable](bug-1187-an-old-drafter-hides-the-weeks-boards.md) | fixed |
+| 1188 | [Overloaded table servers served almost nobody, and raised no alert](bug-1188-overloaded-table-servers-serve-nobody.md) | fixed |
+| 1189 | [A position on two hosts could sign no edition after the upgrade](bug-1189-a-zone-could-not-be-named.md) | fixed |
+| 1190 | [`status` exited with 0 while every gateway's disk was full](bug-1190-full-gateways-look-well.md) | fixed |
+| 1200 | [Behind a slow proxy a desk hung up on healthy uploads](bug-1200-slow-proxy-upload-cut-off.md) | fixed |
+| 1201 | [A full store could not be backed up](bug-1201-full-store-has-no-backup.md) | fixed |
+| 1202 | [Ordinary scans were refused as faint writing, and the advice could be false](bug-1202-ordinary-scans-refused.md) | **open in part** |
+| 1203 | [A shadow on the sheet let faint print through without a refusal](bug-1203-shadow-sends-faint-print.md) | fixed |
+| 1210 | [A reload showed another tab's draft, and a sent or deleted draft came back](bug-1210-tabs-swap-and-revive-drafts.md) | fixed |
+| 1211 | [A draft over 256 KiB was silently not saved, and an error outlasted its text](bug-1211-a-refused-draft-was-silently-unsaved.md) | fixed |
+| 1212 | [A wrong card file's error was off the screen, and other small faults of the source's page](bug-1212-small-faults-on-a-phone.md) | fixed |
+| 1213 | [Another user of the computer could take the desk's ports](bug-1213-the-desks-ports-can-be-taken.md) | **open in part** |
