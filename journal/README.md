@@ -38,6 +38,7 @@ translates them.
 | [one-page-store](one-page-store.md) | Workers and gateways store boards in one format, one loop copies them, and copies are checked against a digest. 80 lines fewer, not the 450 we had guessed |
 | [retention](retention.md) | Replies and boards are kept as long as their commit records, which replaces pauses and eviction. Full disks refuse uploads |
 | [one-poll](one-poll.md) | One poll of each replica for time, health, configuration and keys: half the calls, but 200 more lines. Of 44 planted bugs, 14 needed new tests |
+| [third-copies-and-witnesses](third-copies-and-witnesses.md) | Replies get a third copy after the commit, and workers keep the commits for a new ledger. A window remains for each |
 
 ### Privacy
 
@@ -51,6 +52,7 @@ translates them.
 | [one-shard-per-onion](one-shard-per-onion.md) | Duplicates across shards, and an unlogged input, each showed which bucket holds an onion. Now an onion has one shard, and only logged input is scattered |
 | [secret-counts](secret-counts.md) | At position 3 a table's size followed a secret count, and one pair moved a step by 98 µs or more. Now by 0.2 µs, behind a jitter on every step |
 | [traffic-and-work](traffic-and-work.md) | A bad TLS record timed a client's work on a reply, and late keys timed its disk. Traffic now waits at a gate below TLS, and the work is padded |
+| [stolen-keys](stolen-keys.md) | Signing keys are trusted only under a lease, and a full list of revocations ends its issuer. Two attempts at the shared ticket key failed |
 
 ### Speed
 
@@ -131,6 +133,8 @@ translates them.
 | [hostile-clients](hostile-clients.md) | Limit handshakes by processor and not by rate, keep a lobby, and seal after a lull. A storm ends in 11.9 s, not 22.5 |
 | [before-authentication](before-authentication.md) | Meter the bytes below TLS, on every listener and dial. Attacks that took a node 2 to 4 GB now take under 80 MB |
 | [storms](storms.md) | Accept no faster than hellos are answered: 62,000 clients on one core are seated in 40 to 45 s, not 64 or more |
+| [claims-apart](claims-apart.md) | Accepted onions' claims have sockets and queues of their own. In a surge, the slowest reply fell from 39 s or more to about 10 |
+| [late-rounds](late-rounds.md) | A round that is overdue after a failed one cuts the share, whichever link is narrow. Most of the runs on the scale model were void |
 
 ### The messenger
 
@@ -168,6 +172,7 @@ translates them.
 | [price](price.md) | A proof of work for each knock, hidden in the ephemeral key of its box, and why it is not memory-hard |
 | [spool](spool.md) | A desk writes every board to disk before it searches it, which replaces four mechanisms and drops no paid request |
 | [promises-not-kept](promises-not-kept.md) | The promises that had been narrowed have their words back, and the limits that break one are open bugs |
+| [drafts-have-one-owner](drafts-have-one-owner.md) | A draft belongs to one tab, and moves only when that tab has gone, so there are no copies to reconcile |
 
 ### Waiting answers
 

@@ -54,5 +54,7 @@ Two changes came from failures that nobody could read or explain:
 | 9dc7ef3f | Passed twice with `--timed`, on 2027-01-10: 5,330 jobs on 32 cores, in 1,344 s and 1,361 s. We kept only the first run's log. |
 | ad6f0d5a | **Failed** 7 jobs, in 1,642 s on 26 cores, with other work on the machine. Three met links to a page that was not yet committed. In two, the client's model reordered outcomes where no link would. One was a data race in a new test, and one a browser test that failed by chance. |
 | dbc2d124 | Passed with `--timed`: 5,374 jobs in 1,304 s on 32 cores. |
+| a779d670 | Passed twice: 5,374 jobs in 1,285 s with `--timed`, and again in 1,311 s. |
+| de5b2a9a | **Failed** 2 of its first 30 jobs, on 14 cores that other work shared, and we stopped it. One was an overload test that starved before its overload began. The other, `go test ./...`, found a broken rule of imports, two unlisted expected failures, and a request in a test that was now under the limit. |
 
 An idle network with rounds of 1 s takes about 1.8 cores, with or without the workers' probe, and that job had three. It now has six, as do the scripts `answers` and `files`, which use the same period. An independent reviewer, a model, found no assertion in them that limits speed. On six cores, `tip` passed one run beside a process that took half of each, with four aborted rounds.
