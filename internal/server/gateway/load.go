@@ -58,7 +58,7 @@ type load struct {
 	wasStarved    atomic.Int32  // counts the reports until it is long since the gateway was starved
 	justCut       atomic.Bool   // it has just fallen, and the position may not have followed yet
 
-	overdue  atomic.Bool   // the last round had not ended when the latest uploads began
+	overdue  atomic.Bool   // one of the last two rounds had not ended when the next one's uploads began
 	cutOff   atomic.Bool   // it has not heard a majority of the replicas in the last quarter of a period
 	share    atomic.Uint32 // the position's
 	enforced atomic.Uint32 // the highest share that a client may have heard for a round that is open
@@ -160,8 +160,8 @@ func (l *load) announced() uint8 {
 	return uint8(l.share.Load())
 }
 
-// letsIn enforces the draw. It refuses no client that has kept to a share which it was given, unless the last
-// round is overdue. Its Outcomes have then told nobody of a cut, and this round would be lost as well.
+// letsIn enforces the draw. It refuses no client that has kept to a share which it was given, unless one of
+// the last two rounds was overdue. Its Outcomes have then told nobody of a cut, and this round would be lost as well.
 func (l *load) letsIn(serial ticket.Serial, round uint64) bool {
 	share := uint8(l.enforced.Load())
 	if l.overdue.Load() {

@@ -392,6 +392,25 @@ func TestAGatewayEnforcesTheShareAtOnceWhileTheLastRoundIsOverdue(t *testing.T) 
 	})
 }
 
+// The cut follows the gateway's own report, so the uploads' Answers may have given out the old share for one more round.
+func TestACutForAnOverdueRoundOutlastsTheNextRound(t *testing.T) {
+	const share = 100
+	withMachine(t, func(s *server, _ *machine) {
+		s.change(func() { s.slower = period * 2 / 3 })
+		s.sleepUntil(3, -period/2)
+		s.newClient(0).ask(s, upload(3))
+		s.sleepUntil(3, period/2)
+		s.change(func() { s.shed, s.slower = wire.Everybody-share, 0 })
+
+		s.sleepUntil(5, -period/2)
+		for _, c := range s.newClients(10, 1, 10) {
+			if got := c.ask(s, upload(5)); (got.only() == wire.Busy) != (c.serial.Draw(5) > share) {
+				s.Fatalf("an upload with the draw %d got %v", c.serial.Draw(5), got)
+			}
+		}
+	})
+}
+
 func TestOneReplicaCannotSilenceTheClients(t *testing.T) {
 	for shedding, want := range map[int]uint8{1: wire.Everybody, 2: 0} {
 		withFixture(t, 1, 1000, func(f *fixture) {

@@ -72,6 +72,8 @@ func (g *Gateway) partOf(round uint64, uploads int) int {
 
 // A reporter measures a gateway's rounds for its overload.Controller, and tells the replicas what share that asks for.
 type reporter struct {
+	wasOverdue bool // the round before the last
+
 	*Gateway
 	controller overload.Controller
 	enough     float64 // cores, for the present round's quota
@@ -134,7 +136,8 @@ func (r *reporter) lookForCores() {
 func (r *reporter) checkOverdue(number uint64) {
 	round := r.knownRound(number)
 	overdue := round != nil && round.ending.Load() == nil
-	r.load.overdue.Store(overdue)
+	r.load.overdue.Store(overdue || r.wasOverdue) // the Answers before the cut had the next round's share too
+	r.wasOverdue = overdue
 	if cut := r.controller.Overdue(); overdue && cut != r.controller {
 		r.controller = cut
 		r.report()
