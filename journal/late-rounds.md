@@ -19,7 +19,7 @@ A round is *overdue* if it has not ended 0.45 periods after its deadline, just b
 
 Both keep the floor that no flood lowers. While the last round is overdue, gateways refuse uploads above the share at once, since no Outcome can have told their clients of the cut. All of this goes by counts and times that anybody on the links can see.
 
-A round's load counts if it has more uploads than a position's noise, and at least 500. It had to be 2,000 for each shard and second, or the gateways had to report congestion. The rule that one abort during congestion sheds by itself is deleted.
+A round's load counts if it has more uploads than a position's noise, and at least 500. It had to be 2,000 for each shard and second, or the gateways had to report congestion. We deleted the rule that one abort during congestion sheds by itself, and had to [restore it](bugs/bug-1191-everybody-returns-after-an-abort.md).
 The rules for a jammed intake stay, because they act a round earlier, and also when the ledger has stalled. We did not try without them.
 
 No call or format changes. An old gateway does not ask for the early cut, so that begins once most gateways are new. We did not run the two versions together.

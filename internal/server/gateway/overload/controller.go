@@ -390,7 +390,7 @@ func (c Controller) mixingLimit(in intake) float64 {
 		return c.Share()
 	case in.Before.Commit == 0:
 		return c.Share() * blindGrowth
-	case c.shed == 0 && c.late < lateRounds:
+	case c.shed == 0 && c.late < lateRounds && (!c.congested(in.Round) || in.Before.Commit < 1):
 		return 1
 	}
 	return c.timely(in)
