@@ -601,6 +601,8 @@ Several pages also say what the fix leaves. The manual lists the [open ones](../
 | 1188 | [Overloaded table servers served almost nobody, and raised no alert](bug-1188-overloaded-table-servers-serve-nobody.md) | fixed |
 | 1189 | [A position on two hosts could sign no edition after the upgrade](bug-1189-a-zone-could-not-be-named.md) | fixed |
 | 1190 | [`status` exited with 0 while every gateway's disk was full](bug-1190-full-gateways-look-well.md) | fixed |
+| 1191 | [After an abort on hidden links, everybody was let back in](bug-1191-everybody-returns-after-an-abort.md) | **open in part** |
+| 1192 | [Two faults that leases have brought](bug-1192-small-faults-of-leases.md) | **open** |
 | 1200 | [Behind a slow proxy a desk hung up on healthy uploads](bug-1200-slow-proxy-upload-cut-off.md) | fixed |
 | 1201 | [A full store could not be backed up](bug-1201-full-store-has-no-backup.md) | fixed |
 | 1202 | [Ordinary scans were refused as faint writing, and the advice could be false](bug-1202-ordinary-scans-refused.md) | **open in part** |
@@ -609,3 +611,10 @@ Several pages also say what the fix leaves. The manual lists the [open ones](../
 | 1211 | [A draft over 256 KiB was silently not saved, and an error outlasted its text](bug-1211-a-refused-draft-was-silently-unsaved.md) | fixed |
 | 1212 | [A wrong card file's error was off the screen, and other small faults of the source's page](bug-1212-small-faults-on-a-phone.md) | fixed |
 | 1213 | [Another user of the computer could take the desk's ports](bug-1213-the-desks-ports-can-be-taken.md) | **open in part** |
+| 1225 | [Hung disks in one zone aborted two rounds](bug-1225-a-hung-zone-aborts-rounds.md) | fixed |
+| 1226 | [Lines stayed with a dead gateway that had last said *congested*](bug-1226-a-congested-gateway-dies.md) | **open in part** |
+| 1240 | [After fast clocks were set, a new ledger called committed rounds aborted](bug-1240-aborted-after-the-clocks-are-set-back.md) | fixed |
+| 1241 | [Late rounds kept a restarted gateway unready](bug-1241-late-rounds-keep-a-gateway-unready.md) | fixed |
+| 1250 | [A partner that went back to the fourth release heard nothing on the line](bug-1250-a-partner-that-goes-back-hears-nothing.md) | fixed |
+| 1260 | [A missing lease stopped all messages, and raised no alert](bug-1260-a-missing-lease-warned-no-operator.md) | fixed |
+| 1280 | [Pencil on the front was left out as the back of the sheet, and sent at once](bug-1280-pencil-taken-for-the-back.md) | fixed |
