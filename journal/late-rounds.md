@@ -95,7 +95,7 @@ An independent tester, a model, compared a779d670 with 05ae1f83 on the scale mod
 | unconfirmed | 0, 8,569, 0 | 0, 0, 5,925 |
 | nothing checked | 1 in each | 1 in each |
 
-Two of the old runs had a lag of 3.1 s. More accepted clients now went without an outcome, and we did not find out why.
+Two of the old runs had a lag of 3.1 s. More accepted clients now went without an outcome, which is [bug 1270](bugs/bug-1270-new-clients-prolong-a-jam.md).
 In eight more runs, four of each version, links of 0.33 or 0.4 of the need were repaired after 105 to 225 s. None had a violation, so everybody was told. Seven had a lag of 7 to 15 s, probably because keys came late, so their times do not count.
 
 | workload | runs of each | worst round's latency before, and now | processor time a round before, and now |

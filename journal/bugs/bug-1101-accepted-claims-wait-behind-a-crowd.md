@@ -14,4 +14,4 @@ Two tests in `gateway` demanded the rules that are gone. They now demand that th
 **Cost.** A surge's second to fourth rounds take fewer clients. A gateway has up to eight more sockets, each with 8 MB of the kernel's memory in a storm, and only Linux has them.
 An observer can read from a claim whether its upload was accepted, which the timing showed already. The crowd's claims do not yield until its programs are upgraded.
 
-**Verdict.** An independent tester, a model, ran the clients and servers of 358ee502 and of this fix in all four pairs, under loss and in an overload, with no violation. [Only new clients with new gateways](../claims-apart.md#an-independent-check) had 99.9% of their replies within two periods. It did not repeat the tenfold surge.
+**Verdict.** An independent tester, a model, ran the clients and servers of 358ee502 and of this fix in all four pairs, under loss and in an overload, with no violation. [Only new clients with new gateways](../claims-apart.md#an-independent-check) had 99.9% of their replies within two periods. It did not repeat the tenfold surge. On links that stay jammed, the new clients [fare worse](bug-1270-new-clients-prolong-a-jam.md).
