@@ -617,4 +617,5 @@ Several pages also say what the fix leaves. The manual lists the [open ones](../
 | 1241 | [Late rounds kept a restarted gateway unready](bug-1241-late-rounds-keep-a-gateway-unready.md) | fixed |
 | 1250 | [A partner that went back to the fourth release heard nothing on the line](bug-1250-a-partner-that-goes-back-hears-nothing.md) | fixed |
 | 1260 | [A missing lease stopped all messages, and raised no alert](bug-1260-a-missing-lease-warned-no-operator.md) | fixed |
+| 1270 | [Clients' new rules leave more without an outcome while a jam lasts](bug-1270-new-clients-prolong-a-jam.md) | **open** |
 | 1280 | [Pencil on the front was left out as the back of the sheet, and sent at once](bug-1280-pencil-taken-for-the-back.md) | fixed |
