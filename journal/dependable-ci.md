@@ -58,5 +58,6 @@ Two changes came from failures that nobody could read or explain:
 | de5b2a9a | **Failed** 2 of its first 30 jobs, on 14 cores that other work shared, and we stopped it. One was an overload test that starved before its overload began. The other, `go test ./...`, found a broken rule of imports, two unlisted expected failures, and a request in a test that was now under the limit. |
 | 76a4e4f9 | **Failed** 9 of its first 3,300 jobs, on 22 cores that other work shared, and we stopped it after 30 minutes. Eight were tests of real processes that starved. We reran five of those on quieter cores, and they passed. In the ninth, another run of the same test held its fixed addresses. |
 | a19aaad7 | **Failed** 1 of 5,586 jobs, on 32 cores, alone: the list of allowed skips did not cover a new test's subtests. We stopped its last job, a new story that takes many minutes with the race detector, and listed that with the other long stories. |
+| 2d955f24 | **Failed** 1 of its first 1,484 jobs, on 32 cores, alone, and we stopped it. That was [bug 1290](bugs/bug-1290-a-starved-gateway-never-recovers.md). |
 
 An idle network with rounds of 1 s takes about 1.8 cores, with or without the workers' probe, and that job had three. It now has six, as do the scripts `answers` and `files`, which use the same period. An independent reviewer, a model, found no assertion in them that limits speed. On six cores, `tip` passed one run beside a process that took half of each, with four aborted rounds.

@@ -619,3 +619,4 @@ Several pages also say what the fix leaves. The manual lists the [open ones](../
 | 1260 | [A missing lease stopped all messages, and raised no alert](bug-1260-a-missing-lease-warned-no-operator.md) | fixed |
 | 1270 | [Clients' new rules leave more without an outcome while a jam lasts](bug-1270-new-clients-prolong-a-jam.md) | **open** |
 | 1280 | [Pencil on the front was left out as the back of the sheet, and sent at once](bug-1280-pencil-taken-for-the-back.md) | fixed |
+| 1290 | [A starved gateway stayed starved after it had got its cores back](bug-1290-a-starved-gateway-never-recovers.md) | fixed |

@@ -174,16 +174,24 @@ func (r *claimReader) afterBatch(g *Gateway, n int, lag time.Duration) {
 	} else if r.behind && !behind {
 		g.claims.unread.Add(-1)
 	}
-	r.behind = behind
+	if r.behind = behind; behind {
+		g.claims.unreadAt.Store(time.Now().UnixNano())
+	}
 	if n < batchSize {
 		r.read = 0
 	}
 }
 
+// claimsQueue reports whether a reader of claims is behind. Only its next batch can say that it has caught up, and
+// none may come, so its word lapses.
+func (g *Gateway) claimsQueue() bool {
+	return g.claims.unread.Load() > 0 && time.Since(time.Unix(0, g.claims.unreadAt.Load())) < 2*g.Net.Period
+}
+
 // awaitClaims holds up another reader for up to a period while claims are queueing, unless uploads are due and can
 // be served. Its requests would only bring more uploads to leave out, and what the kernel drops meanwhile costs nothing.
 func (g *Gateway) awaitClaims() {
-	for began := time.Now(); g.claims.unread.Load() > 0 && time.Since(began) < g.Net.Period; {
+	for began := time.Now(); g.claimsQueue() && time.Since(began) < g.Net.Period; {
 		pause := 4 * longReadPause
 		if g.load.starved() {
 			pause = g.Net.Period / 2
